@@ -85,7 +85,6 @@ class EdgeService final : public Service {
                 {.load = [this](Time now) { return edge_.report(store_.shards_reached(now)); },
                  .streams = [this](Time now) { return edge_.sample_streams(now); },
                  .store_reached = [this] { return store_.last_reached(); },
-                 .probe_store = [this] { store_.probe_soon(); },
                  .shards_reached = [this](Time now) { return store_.shards_reached(now); },
                  .library = &library_}),
         copies_(library_,
@@ -158,6 +157,7 @@ class EdgeService final : public Service {
                             : platform_keys_.trouble();
     condition.locks_out = !condition.trouble.empty();
     if (!condition.locks_out) condition.trouble = library_.trouble().value_or(proxy_.trouble());
+    if (member_.severed()) condition.trouble = "hears neither the store nor most zones";
     condition.keyless = !platform_keys_.trouble().empty();
     condition.has_lectures = !library_.empty();
   }
@@ -246,9 +246,9 @@ class EdgeService final : public Service {
   net::EventLoop& loop_;
   media::DiskLibrary library_;
   store::StoreClient store_;
-  store::Relay relay_{loop_};
   store::IssuerStore positions_;
   Member member_;
+  store::Relay relay_{loop_, member_.witness()};
   CopySite copies_;
   machine::MachineGauges gauges_;
   std::unique_ptr<multicast::UdpSender> multicast_;

@@ -13,8 +13,6 @@
 namespace convoy::control {
 
 inline constexpr Duration kBeatInterval = 500ms;
-// How often an edge that has lost the store asks what the other edges see.
-inline constexpr Duration kStoreQuestionInterval = 100ms;
 // Three beats in a row are missing, and the third is well overdue.
 inline constexpr Duration kSilenceLimit = 1800ms;
 // A member waits up to this long on a director that has not spoken, and then dials it afresh.

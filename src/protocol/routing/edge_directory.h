@@ -45,8 +45,11 @@ class EdgeDirectory {
   virtual bool turns_newcomers_away() const { return draining(); }
   // It drains because it cannot save, while other edges can and have room.
   virtual bool stranded() const = 0;
-  // While its last save was failing it reached no quorum, and another edge did. So the store is
-  // well. It is known seconds before `stranded`.
+  // It cannot save, and has heard nothing from most zones for a second. Either they are dead, or
+  // they go on without this one. Only viewers can find out which, by trying their edges.
+  virtual bool severed() const { return false; }
+  // While its last save was failing it reached no quorum, and another edge did, or most zones fell
+  // silent. It is known before `stranded` or `severed`.
   virtual bool others_can_save(Time now) const = 0;
   // Before the first map, a route to this edge alone.
   virtual wire::Route route(Time now, GroupKey group, Frame lecture_frames) const = 0;

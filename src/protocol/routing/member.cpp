@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/core/invariant.h"
-#include "base/core/promises.h"
 #include "protocol/routing/control_link.h"
 #include "protocol/routing/hashing.h"
 #include "protocol/routing/reserve.h"
@@ -13,14 +12,6 @@
 
 namespace convoy {
 namespace {
-
-// An edge probes the store twice a second, so this is one probe without a quorum.
-constexpr Duration kStoreLostAfter = 600ms;
-// When a save fails in an outage of the store, all news of a quorum is older than this.
-constexpr Duration kFreshReach = 850ms;
-// One question has the others probe, the next has them answer, and the third fetches the answer.
-static_assert(kStoreLostAfter + 3 * control::kStoreQuestionInterval < promise::kLongestSave &&
-              kFreshReach < promise::kLongestSave);
 
 // Longer than an election takes.
 constexpr Duration kRecallMapAfter = 4s;
@@ -113,7 +104,7 @@ wire::Route Member::route(Time now, GroupKey group, Frame lecture_frames) const 
 
 std::optional<Address> Member::better_edge(Time now, GroupKey group, Frame lecture_frames,
                                            double position) const {
-  if (draining()) return refuge(now, group, lecture_frames, position, 0);
+  if (draining() || severed()) return refuge(now, group, lecture_frames, position, 0);
   // A map that nobody keeps up may name dead edges, or disagree with the other edges' maps.
   if (!joined_) return std::nullopt;
   return address_of(
@@ -122,13 +113,14 @@ std::optional<Address> Member::better_edge(Time now, GroupKey group, Frame lectu
 
 std::optional<Address> Member::refuge(Time now, GroupKey group, Frame lecture_frames,
                                       double position, std::size_t failed) const {
-  return address_of(router_.refuge(config_.self.name, cluster_clock(now), group, lecture_frames,
-                                   position, failed));
+  const Router& router = beyond_ ? *beyond_ : router_;
+  return address_of(router.refuge(config_.self.name, cluster_clock(now), group, lecture_frames,
+                                  position, failed));
 }
 
 std::optional<Address> Member::spare_edge(std::uint64_t hash) const {
   std::vector<const NodeInfo*> spare;
-  for (const NodeInfo& edge : router_.edges()) {
+  for (const NodeInfo& edge : (beyond_ ? *beyond_ : router_).edges()) {
     if (edge.name != config_.self.name) spare.push_back(&edge);
   }
   return address_of(spare.empty() ? nullptr : spare[hash % spare.size()]);
@@ -141,9 +133,37 @@ bool Member::others_have_room() const {
   });
 }
 
+Time Member::poll(Time now) {
+  const Time next = consult_witnesses(now);
+  return std::min(next, tend_link(now));
+}
+
+Time Member::consult_witnesses(Time now) {
+  const bool was_unheard = witnesses_.unheard();
+  const Time next = witnesses_.poll(now);
+  // A director on this side must know before it gives the other zones up.
+  if (witnesses_.unheard() != was_unheard) next_beat_ = now;
+  if (witnesses_.severed() == severed()) return next;
+  ++revision_;
+  if (severed()) {
+    spdlog::info("{} is no longer cut off from the other zones", config_.self.name);
+    beyond_.reset();
+    return next;
+  }
+  spdlog::warn("{} hears neither the store nor most zones: sending its viewers to try their edges",
+               config_.self.name);
+  ClusterMap map = router_.map();
+  for (auto& [name, node] : map.nodes) {
+    node.draining |= witnesses_.hears(node.zone);
+    node.full = node.spent;  // The reserve is kept for just this.
+  }
+  beyond_.emplace(std::move(map));
+  return next;
+}
+
 // A silent director may only be slow, and a new link would cost it more than the old one. So that
 // stays open while the others are called. The beats stop, so that a cut in one direction shows.
-Time Member::poll(Time now) {
+Time Member::tend_link(Time now) {
   if (link_ != 0 && now >= last_heard_ + control::kLongestWait) give_up_link(now);
   first_poll_ = std::min(first_poll_, now);
   if (!joined_ && now >= first_poll_ + kRecallMapAfter) editions_.stop_waiting();
@@ -168,13 +188,7 @@ Time Member::poll(Time now) {
     if (beats_++ % 2 == 0) *beat.mutable_report() = make_report(now);
     send(beat);
   }
-  if (now >= next_question()) {
-    last_question_ = now;
-    control::ToDirector question;
-    question.set_lost_store(true);
-    send(question);
-  }
-  return std::min({next_beat_, next_question(), deadline});
+  return std::min(next_beat_, deadline);
 }
 
 Time Member::recall_map(Time now) {
@@ -208,24 +222,6 @@ void Member::remember(Time now) {
     memory.map.nodes[name] = node;
   }
   if (memory != config_.memory) config_.remember(config_.memory = std::move(memory));
-}
-
-Duration Member::store_reached() const {
-  const std::optional<Time> reached =
-      source_.store_reached ? source_.store_reached() : std::nullopt;
-  return reached ? cluster_clock(*reached) : Duration{};
-}
-
-// An edge that has just lost the store must know what the others see before a save has failed.
-Time Member::next_question() const {
-  if (store_reached() == Duration{}) return kNever;
-  const Time reached(store_reached() - clock_offset_);
-  return std::max(reached + kStoreLostAfter, last_question_ + control::kStoreQuestionInterval);
-}
-
-bool Member::others_can_save(Time now) const {
-  const Duration since = cluster_clock(now) - kFreshReach;
-  return store_reached() < since && store_reached_by_any_ >= since;
 }
 
 // It calls all of them at once and then waits. Hanging up on a slow director to try the next would
@@ -297,7 +293,7 @@ void Member::give_up_link(Time now, Duration pause) {
 }
 
 void Member::send(control::ToDirector& message) {
-  message.set_store_reached_us(store_reached().count());
+  message.set_severed(witnesses_.unheard());
   message.set_leaving(leaving_);
   editions_.add_to(message);
   message.set_order_version(order_version_);
@@ -357,11 +353,6 @@ bool Member::follow(Time now, const control::ToMember& message) {
     answer.set_clock_us(cluster_clock(now).count());
     send(answer);
   }
-  if (message.probe_store() && source_.probe_store) {
-    source_.probe_store();
-    control::ToDirector answer;
-    send(answer);
-  }
   if (message.has_map()) {
     auto map = control::decode(message.map());
     if (!map) return false;
@@ -391,7 +382,6 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   }
   turned_away_ = false;
   stranded_ = standing.stranded();
-  store_reached_by_any_ = Duration(standing.store_reached_us());
   drain_ordered_ = standing.drain_ordered();
   order_version_ = standing.order_version();
   surplus_ = standing.surplus();

@@ -12,6 +12,7 @@
 #include "protocol/routing/load_report.h"
 #include "protocol/routing/member_memory.h"
 #include "protocol/routing/router.h"
+#include "protocol/routing/witnesses.h"
 
 namespace convoy {
 
@@ -38,9 +39,7 @@ struct MemberConfig {
 struct LoadSource {
   std::function<NodeLoad(Time)> load;
   std::function<std::vector<StreamSample>(Time)> streams;  // Edges alone.
-  // When an edge last reached a quorum of every shard of the store.
-  std::function<std::optional<Time>()> store_reached;
-  std::function<void()> probe_store;
+  Witnesses::StoreReached store_reached;
   // As `load` would give it. A change is reported at once.
   std::function<std::uint64_t(Time)> shards_reached;
   EditionFollower* library = nullptr;  // If set, it outlives the member.
@@ -69,6 +68,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   // Nodes that may reach the store when this edge does not: its stream servers and other edges in
   // turn, as either may be cut off with it. One may be listed more than once.
   std::vector<Address> relays() const;
+  // For the links on which other edges ask this one about the store.
+  LinkHandler& witness() { return witnesses_; }
 
   std::uint64_t revision() const override { return revision_; }
   std::uint64_t route_revision(GroupKey group) const override;
@@ -78,7 +79,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   }
   bool turns_newcomers_away() const override;
   bool stranded() const override { return stranded_; }
-  bool others_can_save(Time now) const override;
+  bool severed() const override { return beyond_.has_value(); }
+  bool others_can_save(Time now) const override { return witnesses_.others_can_save(now); }
   wire::Route route(Time now, GroupKey group, Frame lecture_frames) const override;
   std::optional<Address> better_edge(Time now, GroupKey group, Frame lecture_frames,
                                      double position) const override;
@@ -114,6 +116,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
 
   bool has_refuge() const;
   bool drain_ordered() const { return drain_ordered_.value_or(config_.memory.drain_ordered); }
+  Time consult_witnesses(Time now);
+  Time tend_link(Time now);
   Time recall_map(Time now);
   void remember(Time now);
   Time call_directors(Time now);
@@ -123,9 +127,6 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   void keep_even_reserve();
   void give_up_link(Time now, Duration pause = {});
   Duration redial_delay();
-  // On the cluster clock. 0 if it never has.
-  Duration store_reached() const;
-  Time next_question() const;
   void send(control::ToDirector& message);
   control::Report make_report(Time now) const;
   bool follow(Time now, const control::ToMember& message);
@@ -138,6 +139,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   EditionExchange editions_;
   Random random_;
   Router router_;
+  Witnesses witnesses_{network_, config_.self, router_.map(), source_.store_reached};
+  std::optional<Router> beyond_;  // While it is severed: with the silent zones' edges alone.
   std::vector<StreamServerEntry> stream_servers_;
   std::map<NodeName, Time> missed_since_;  // Nodes of the memory that the map lacks.
   std::vector<LectureId> watched_;
@@ -159,10 +162,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   Time first_poll_ = kNever;
   Time last_heard_{};
   Time next_beat_{};
-  Time last_question_{};
   std::uint64_t shards_reached_ = 0;
   std::uint64_t order_version_ = 0;
-  Duration store_reached_by_any_{};  // On the cluster clock.
 };
 
 }  // namespace convoy

@@ -12,7 +12,6 @@ namespace {
 
 constexpr Duration kListeningTime = 1s;
 constexpr Duration kRoundInterval = 1s;
-constexpr std::size_t kWitnesses = 4;
 
 Bytes serialise(const control::ToMember& message) {
   return make_bytes(message.SerializeAsString());
@@ -82,10 +81,7 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
   if (peer.name.empty() && !take_hello(now, link, peer, message.hello())) return false;
   roster_.hear(now, peer.name, message.leaving());
   roster_.note_order_heard(peer.name, message.order_version());
-  peer.store_reached = std::min(Duration(message.store_reached_us()), clock(now));
-  // Until the takeover, this director's clock may be ahead of the cluster's.
-  if (taken_over_) store_reached_ = std::max(store_reached_, peer.store_reached);
-  if (message.lost_store()) ask_witnesses(now);
+  roster_.note_severed(peer.name, message.severed());
   peer.learned = message.learned();
   if (message.has_editions()) editions_.take(control::decode(message.editions()));
   if (message.has_map() && !taken_over_ && message.map().version() > router_.map().version) {
@@ -103,22 +99,6 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
   roster_.note_condition(now, peer.name, heard);
   health_.hear(now, peer.name, heard);
   return take_report(now, peer, message.report());
-}
-
-// A few of the edges that reached the store last find out whether they still do.
-void Leader::ask_witnesses(Time now) {
-  if (now < next_witnesses_) return;
-  next_witnesses_ = now + control::kStoreQuestionInterval / 2;
-  std::vector<std::pair<Duration, LinkId>> edges;
-  for (const auto& [link, peer] : peers_) {
-    if (peer.store_reached > Duration{}) edges.emplace_back(peer.store_reached, link);
-  }
-  std::ranges::sort(edges, std::greater());
-  edges.resize(std::min(edges.size(), kWitnesses));
-  control::ToMember message;
-  message.set_probe_store(true);
-  const Bytes bytes = serialise(message);
-  for (const auto& [reached, link] : edges) network_.send(link, Encoding::kBinary, bytes);
 }
 
 bool Leader::take_hello(Time now, LinkId link, Peer& peer, const control::Hello& hello) {
@@ -174,7 +154,6 @@ void Leader::answer(Time now, LinkId link, Peer& peer) {
     standing.set_order_version(entry.order_version);
     standing.set_stranded(entry.stranded);
     if (peer.role == NodeRole::kEdge) {
-      standing.set_store_reached_us(store_reached_.count());
       standing.set_crowded_from(entry.crowded_from);
       standing.set_surplus(entry.surplus);
       standing.set_reserve_share(1 - roster_.newcomer_level());

@@ -51,7 +51,6 @@ class Leader : public LinkHandler {
     Time opened{};
     NodeName name;  // Empty until its hello.
     NodeRole role = NodeRole::kEdge;
-    Duration store_reached{};  // On the cluster clock, by an edge.
     bool welcomed = false;
     std::uint64_t learned = 0;
 
@@ -60,7 +59,6 @@ class Leader : public LinkHandler {
   };
 
   bool take(Time now, LinkId link, Peer& peer, const control::ToDirector& message);
-  void ask_witnesses(Time now);
   bool take_hello(Time now, LinkId link, Peer& peer, const control::Hello& hello);
   bool take_report(Time now, const Peer& peer, const control::Report& message);
   void take_over(Time now);
@@ -77,8 +75,6 @@ class Leader : public LinkHandler {
   double reserve_nodes_;
   Roster roster_;
   Strandings strandings_;
-  Time next_witnesses_{};
-  Duration store_reached_{};  // On the cluster clock: when an edge last reached every shard.
   Placement placement_;
   Monitor monitor_;
   Health health_{roster_};

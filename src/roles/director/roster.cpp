@@ -344,6 +344,15 @@ bool Roster::is_cut_off(Time now) const {
   return suspects >= kLeastCrowdOfSuspects && suspects * 2 > alive;
 }
 
+// As most of the edges that it hears say.
+bool Roster::is_severed(Time now) const {
+  int lead = 0;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.info.role == NodeRole::kEdge && is_heard(now, entry)) lead += entry.severed ? 1 : -1;
+  }
+  return lead > 0;
+}
+
 std::vector<LinkId> Roster::expire(Time now) {
   if (is_cut_off(now)) {
     cut_off_since_ = std::min(cut_off_since_, now);
@@ -352,6 +361,9 @@ std::vector<LinkId> Roster::expire(Time now) {
   } else {
     cut_off_since_ = kNever;
   }
+  // Students may still reach the other zones, and can be saved only there. So routes must name
+  // them.
+  if (is_severed(now)) hold_until_ = now + kTimeToFindDirector;
   // Silence during the director's own stall proves nothing.
   if (now - std::exchange(last_check_, now) > kSuspectAfter) {
     hold_until_ = std::max(hold_until_, now + control::kSilenceLimit);

@@ -42,6 +42,7 @@ class Roster {
     std::uint64_t shards_reached = 0;
     bool leaving = false;
     bool stranded = false;  // See Strandings.
+    bool severed = false;   // See EdgeDirectory.
     Time draining_since{};
     std::uint32_t used = 0;
     std::uint32_t room = 0;
@@ -81,6 +82,7 @@ class Roster {
   void note_load(Time now, const NodeName& name, const NodeLoad& load);
   void note_condition(Time now, const NodeName& name, const Condition& condition);
   void note_order_heard(const NodeName& name, std::uint64_t version);
+  void note_severed(const NodeName& name, bool severed) { entries_.at(name).severed = severed; }
   void lose_link(Time now, const NodeName& name);
 
   // Returns why not, or nothing if the order stands. `clock` is the cluster's.
@@ -110,6 +112,7 @@ class Roster {
 
  private:
   bool is_cut_off(Time now) const;
+  bool is_severed(Time now) const;
   // That of the best other node of its role which is heard and does not drain, or `kUnready`.
   Impairment best_peer(Time now, const Entry& entry) const;
 

@@ -145,6 +145,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   index_[viewer.link] = &viewer;
   plays_.withdraw_request(viewer);
   stop_waiting(viewer);
+  viewer.referral.on_play();
   viewer.request = {play, now};
   // It was written before the admission, so nothing limits how long it has been on its way.
   if (auto& save = viewer.request->play.save) save->pressed_ago.reset();
@@ -206,6 +207,10 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
     return Denial{.cause = Cause::kNoStreamServer};
   if (!viewer.place.held() && directory_.turns_newcomers_away())
     return Denial{.cause = Cause::kDraining};
+  if (!viewer.place.held() && directory_.severed() && !viewer.referral.came_back()) {
+    viewer.referral.make();
+    return Denial{.cause = Cause::kDraining};
+  }
   if (!viewer.place.held() && admission_.places_taken() >= directory_.crowded_from() &&
       viewer.conduct.decline_.declines(play)) {
     return Denial{RefusalReason::kEdgeFull};
@@ -273,7 +278,7 @@ void Connections::refuse(Time now, Viewer& viewer, const Denial& denial) {
   const bool goes_on = request.play.reason == PlayReason::kRecover || request.play.after_failure;
   if (goes_on && request.play.feed && !is_final(reason)) ++stats_.unfed;
   // One who is turned away at the door has not shown their pass yet.
-  const bool victim = request.demand == Demand::kOwed ||
+  const bool victim = request.demand == Demand::kOwed || viewer.referral.made() ||
                       (short_of == Shortage::kNone && request.play.reason == PlayReason::kRecover);
   const bool soon = victim || viewer.conduct.decline_.hastens_retry(reason, short_of);
   const Duration soonest = std::max(soon ? promise::kVictimRetry : kNewRetry,

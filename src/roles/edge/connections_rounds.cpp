@@ -161,7 +161,7 @@ bool Connections::check_connection(Time now, Viewer& viewer) {
   admission_.watch(now, viewer);
   entitlements_.renew(now, viewer);
   routes_.send_if_owed(now, viewer);
-  if (directory_.draining()) handovers_.move_on(now, viewer);
+  if (directory_.draining() || directory_.severed()) handovers_.move_on(now, viewer);
   return true;
 }
 

@@ -8,6 +8,8 @@ namespace {
 using namespace edge_rules;
 
 constexpr Duration kIdleOfferEvery = 3s;
+// As many as a route has edges.
+constexpr std::size_t kOffersWithoutRest = 4;
 
 bool ends_too_soon(Time now, const SharedStream& stream) {
   return stream.schedule().position(now + kHandoverNotice + 1s) >= stream.lecture().frames;
@@ -18,10 +20,9 @@ bool ends_too_soon(Time now, const SharedStream& stream) {
 Time Handovers::poll(Time now, bool room_in_doubt) {
   if (now < next_round_) return next_round_;
   settle_offers(now);
-  mover_.begin_round(now, {directory_.draining(), directory_.stranded(), directory_.surplus()});
+  mover_.begin_round(now, {directory_.draining(), cannot_save(), directory_.surplus()});
   find_strays(now);
-  const bool leaving = directory_.draining() || directory_.stranded();
-  std::size_t offers_left = room_in_doubt && !leaving ? 0 : most_new_offers();
+  std::size_t offers_left = room_in_doubt && !leaving() ? 0 : most_new_offers();
   for (const auto& [id, stream] : table_.streams()) {
     if (offers_left == 0) break;
     if (!may_offer(now, stream)) continue;
@@ -34,8 +35,9 @@ Time Handovers::poll(Time now, bool room_in_doubt) {
                                  .moved_here = stream.start_time > stream.created,
                                  .stray = strays_.contains(id)});
     if (count == 0) continue;
-    const std::optional<Address> edge = next_edge(
-        now, group, stream.lecture().frames, stream.schedule().position(now), failures_of(stream));
+    const std::optional<Address> edge =
+        next_edge(now, group, stream.lecture().frames, stream.schedule().position(now),
+                  failures_of(stream).count);
     if (!edge || ends_too_soon(now, stream)) continue;
     mover_.on_offer(count);
     --offers_left;
@@ -45,15 +47,21 @@ Time Handovers::poll(Time now, bool room_in_doubt) {
   return next_round_ = now + Mover::kRound;
 }
 
-std::size_t Handovers::failures_of(const SharedStream& stream) const {
-  const auto found = failures_.find(stream.id());
-  return found == failures_.end() ? 0 : found->second;
+// The zones that a severed edge offers may be dead, and stay so for hours.
+Duration Handovers::rest_after(std::size_t failures) const {
+  if (!directory_.severed() || failures < kOffersWithoutRest) return {};
+  return static_cast<int>(failures) * Mover::kOfferLife;
 }
 
-// Only a drain must get its viewers away, wherever to.
+Handovers::Failures Handovers::failures_of(const SharedStream& stream) const {
+  const auto found = failures_.find(stream.id());
+  return found == failures_.end() ? Failures{} : found->second;
+}
+
+// Only an edge that is being left must get its viewers away, wherever to.
 std::optional<Address> Handovers::next_edge(Time now, GroupKey group, Frame frames, double position,
                                             std::size_t failed) const {
-  const auto other = failed > 0 && directory_.draining()
+  const auto other = failed > 0 && leaving()
                          ? directory_.refuge(now, group, frames, position, failed)
                          : std::nullopt;
   return other ? other : directory_.better_edge(now, group, frames, position);
@@ -85,7 +93,7 @@ void Handovers::settle_offers(Time now) {
         offer.members - std::min(offer.members, stream ? stream->members().size() : 0);
     offered += offer.offered;
     went += left;
-    if (2 * left < offer.offered) ++failures_[id];
+    if (2 * left < offer.offered) failures_[id] = {failures_[id].count + 1, now};
     return true;
   });
   std::erase_if(failures_, [&](const auto& entry) { return table_.find(entry.first) == nullptr; });
@@ -94,8 +102,9 @@ void Handovers::settle_offers(Time now) {
 
 // A stream that is handed over takes a second slot for a while. A failure's victims need those
 // more, so moves take half of the free ones at most, and only a drain takes several out of the
-// reserve.
+// reserve. A severed edge's viewers take theirs from servers that it does not see.
 std::size_t Handovers::most_new_offers() const {
+  if (directory_.severed()) return SIZE_MAX;
   const ServerLinks& servers = table_.sources().links();
   const std::size_t open = std::ranges::count_if(
       offers_, [&](const auto& offer) { return table_.streams().contains(offer.first); });
@@ -106,9 +115,11 @@ std::size_t Handovers::most_new_offers() const {
 
 bool Handovers::may_offer(Time now, const SharedStream& stream) const {
   if (stream.members().empty() || offers_.contains(stream.id())) return false;
-  // A stranded edge's streams do not wait to settle.
+  const Failures failures = failures_of(stream);
+  if (now < failures.last + rest_after(failures.count)) return false;
+  // Streams whose viewers go unsaved do not wait to settle.
   return stream.planned() || stream.kept_apart() ||
-         (directory_.stranded() && stream.running() && now >= stream.start_time + Mover::kRound);
+         (cannot_save() && stream.running() && now >= stream.start_time + Mover::kRound);
 }
 
 bool Handovers::offer_refuge(Time now, SharedStream& stream, const std::vector<Viewer*>& viewers) {
@@ -116,7 +127,7 @@ bool Handovers::offer_refuge(Time now, SharedStream& stream, const std::vector<V
   if (ends_too_soon(now, stream)) return true;
   const std::optional<Address> edge =
       directory_.refuge(now, stream.group().routed(), stream.lecture().frames,
-                        stream.schedule().position(now), failures_of(stream));
+                        stream.schedule().position(now), failures_of(stream).count);
   if (edge) offer(now, stream, viewers, *edge);
   return edge.has_value();
 }
@@ -137,14 +148,17 @@ void Handovers::offer(Time now, SharedStream& stream, const std::vector<Viewer*>
 }
 
 void Handovers::move_on(Time now, Viewer& viewer) {
-  // A patient viewer gets a stream of their own now, and leaves with it.
-  if (viewer.fed()) return plays_.end_patience(now, viewer);
+  // A patient viewer gets a stream of their own now, and leaves with it. A whole zone's would take
+  // too many, so those who have the time ask again elsewhere.
+  const bool asks_again = directory_.severed() && viewer.state() != Viewer::State::kMember &&
+                          viewer.patience.until() > now + promise::kRecovery;
+  if (viewer.fed() && !asks_again) return plays_.end_patience(now, viewer);
   if (viewer.request || !viewer.writer || now < viewer.told.next_idle_offer_) return;
   const std::optional<Address> edge = next_edge(now, viewer.group->routed(), viewer.lecture.frames,
                                                 viewer.acknowledged, viewer.told.idle_offers_);
   if (!edge) return;
-  ++viewer.told.idle_offers_;
-  viewer.told.next_idle_offer_ = now + kIdleOfferEvery;
+  viewer.told.next_idle_offer_ = now + kIdleOfferEvery + rest_after(++viewer.told.idle_offers_);
+  if (viewer.fed()) return plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
   ++sender_.stats().handovers_offered;
   sender_.tell(now, viewer, wire::Handover{.edge = *edge});
 }

@@ -15,7 +15,7 @@ class Handovers {
 
   // Offers some of a stream's members to any edge that has room. False if none has.
   bool offer_refuge(Time now, SharedStream& stream, const std::vector<Viewer*>& viewers);
-  // For a draining edge: moves on a viewer who is not a member of any stream.
+  // For a draining or severed edge: moves on a viewer who is not a member of any stream.
   void move_on(Time now, Viewer& viewer);
   // A map that was drawn by a room in doubt is no reason to move anybody.
   Time poll(Time now, bool room_in_doubt);
@@ -27,8 +27,16 @@ class Handovers {
     std::size_t members = 0;  // The stream's, when it was made.
     std::size_t offered = 0;
   };
+  // Of a stream's offers, those that most of its viewers did not take up.
+  struct Failures {
+    std::size_t count = 0;
+    Time last;
+  };
 
-  std::size_t failures_of(const SharedStream& stream) const;
+  bool cannot_save() const { return directory_.stranded() || directory_.severed(); }
+  bool leaving() const { return directory_.draining() || cannot_save(); }
+  Duration rest_after(std::size_t failures) const;
+  Failures failures_of(const SharedStream& stream) const;
   std::optional<Address> next_edge(Time now, GroupKey group, Frame frames, double position,
                                    std::size_t failed) const;
   void find_strays(Time now);
@@ -44,7 +52,7 @@ class Handovers {
   const EdgeDirectory& directory_;
   Mover mover_;
   std::map<StreamId, Offer> offers_;
-  std::map<StreamId, std::size_t> failures_;  // Offers that most of their viewers did not take up.
+  std::map<StreamId, Failures> failures_;
   std::set<StreamId> strays_;
   Time next_round_;
 };

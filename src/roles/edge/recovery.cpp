@@ -128,9 +128,8 @@ Time Recovery::poll(Time now, Time read_until) {
   std::erase_if(gatherings_, [&](const auto& entry) {
     const auto& [id, gathering] = entry;
     SharedStream* stream = table_.find(id);
-    if (stream != nullptr && directory_.stranded()) {
-      for (Viewer* viewer : stream->audience()) send_elsewhere(now, *viewer);
-    }
+    if (stream != nullptr && (directory_.stranded() || directory_.severed()))
+      give_up_saving(now, *stream);
     if (stream != nullptr && !is_complete(now, read_until, gathering, *stream)) return false;
     if (gathering.place) meeting_places_.erase(*gathering.place);
     if (stream != nullptr) restart(now, gathering, *stream);
@@ -149,10 +148,18 @@ bool Recovery::is_complete(Time now, Time read_until, const Gathering& gathering
   });
 }
 
+void Recovery::give_up_saving(Time now, const SharedStream& stream) {
+  for (Viewer* viewer : stream.audience()) {
+    const bool stays = viewer->victim.step_ == Step::kSettled || viewer->referral.came_back();
+    if (directory_.stranded() || !stays) send_elsewhere(now, *viewer);
+  }
+}
+
 // Here they could only go back. They meet again on an edge that can save their places.
 void Recovery::send_elsewhere(Time now, Viewer& viewer) {
   plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
   viewer.victim.sent_away_ = true;
+  viewer.referral.make();
 }
 
 void Recovery::restart(Time now, const Gathering& gathering, SharedStream& stream) {

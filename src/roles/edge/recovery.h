@@ -48,6 +48,7 @@ class Recovery {
   SharedStream* find_companions(Time now, const MeetingPlace& place);
   static bool is_complete(Time now, Time read_until, const Gathering& gathering,
                           const SharedStream& stream);
+  void give_up_saving(Time now, const SharedStream& stream);
   void send_elsewhere(Time now, Viewer& viewer);
   void restart(Time now, const Gathering& gathering, SharedStream& stream);
   void rewind_unsaved(Time now, SharedStream& stream);

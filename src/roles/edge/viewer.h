@@ -52,6 +52,20 @@ class SeekDecline {
   bool declined_ = false;
 };
 
+// A severed edge sends a viewer to try the other zones. One who asks again on this connection has
+// found nothing better, so that request is served.
+class Referral {
+ public:
+  void make() { made_ = true; }
+  void on_play() { came_back_ = std::exchange(made_, false); }
+  bool made() const { return made_; }
+  bool came_back() const { return came_back_; }
+
+ private:
+  bool made_ = false;
+  bool came_back_ = false;
+};
+
 // One connection's state, in parts. Each part has one owner, and only the owner can change it.
 // Those that every frame touches come first.
 struct Viewer {
@@ -224,6 +238,7 @@ struct Viewer {
   Seat seat;
   Patience patience;
   Victim victim;
+  Referral referral;
   Told told;
   Conduct conduct;
   Place place;

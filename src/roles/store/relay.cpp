@@ -20,8 +20,8 @@ void Relay::on_open(Time now, LinkId link) {
   const auto end = ends_.find(link);
   if (end != ends_.end()) {
     network_.send(end->second.other, Encoding::kBinary, make_bytes(std::string(kOpened)));
-  } else if (owner_ != nullptr) {
-    owner_->on_open(now, link);
+  } else {
+    owner_.on_open(now, link);
   }
 }
 
@@ -30,11 +30,8 @@ void Relay::on_message(Time now, LinkId link, Encoding encoding, std::string_vie
     end->second.heard = now;
     return network_.send(end->second.other, encoding, make_bytes(std::string(message)));
   }
-  if (!message.starts_with(kRequest)) {
-    return owner_ != nullptr ? owner_->on_message(now, link, encoding, message)
-                             : network_.close(link);
-  }
-  if (owner_ != nullptr) disown_(link);
+  if (!message.starts_with(kRequest)) return owner_.on_message(now, link, encoding, message);
+  if (disown_) disown_(link);
   const LinkId onward = network_.dial_node(Address(message.substr(kRequest.size())), *this);
   ends_[link] = {onward, now};
   ends_[onward] = {link, now};
@@ -42,7 +39,7 @@ void Relay::on_message(Time now, LinkId link, Encoding encoding, std::string_vie
 
 void Relay::on_close(Time now, LinkId link) {
   if (ends_.contains(link)) return close_both(link);
-  if (owner_ != nullptr) owner_->on_close(now, link);
+  owner_.on_close(now, link);
 }
 
 void Relay::close_both(LinkId link) {

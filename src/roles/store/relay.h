@@ -16,10 +16,9 @@ bool is_relay_opened(std::string_view message);
 // them, so to the store it is only a longer path. Listen for nodes with it, and add it as an actor.
 class Relay final : public LinkHandler, public Actor {
  public:
-  explicit Relay(Network& network) : network_(network) {}
   // `owner` gets every link, until one asks for a replica. `disown` must then make it forget that.
-  Relay(Network& network, LinkHandler& owner, std::function<void(LinkId)> disown)
-      : network_(network), owner_(&owner), disown_(std::move(disown)) {}
+  Relay(Network& network, LinkHandler& owner, std::function<void(LinkId)> disown = nullptr)
+      : network_(network), owner_(owner), disown_(std::move(disown)) {}
 
   void on_open(Time now, LinkId link) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
@@ -35,7 +34,7 @@ class Relay final : public LinkHandler, public Actor {
   void close_both(LinkId link);
 
   Network& network_;
-  LinkHandler* owner_ = nullptr;
+  LinkHandler& owner_;
   std::function<void(LinkId)> disown_;
   std::map<LinkId, End> ends_;
   Time next_check_{};

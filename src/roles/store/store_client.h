@@ -55,8 +55,6 @@ class StoreClient final : public PositionStore, public Actor {
   // The time as an epoch: the median of `own` and the clocks of the key's two fastest replicas, so
   // that no one wrong clock counts. It is `own` until two have told theirs.
   std::uint64_t agreed_epoch(Time now, const PositionKey& key, std::uint64_t own) const;
-  // Asks them at the next poll, instead of within half a second.
-  void probe_soon() { next_greeting_ = {}; }
   // Takes that store, unless it has found a quorum of another.
   void keep_to(const Layout& layout);
   const Layout& layout() const { return layout_; }

@@ -24,7 +24,7 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
       .self = {.name = name, .address = host.address(), .admin_address = name + ":admin"},
       .directors = directors_,
       .condition = &node.condition,
-      .clock_offset = random_between(world.random(), 1000h, 1010h) + wall_clock_ahead,
+      .clock_offset = random_between(world.random(), 1000h, 1010h),
       .seed = ++next_seed_,
       .memory = MemberMemory::decode(disks[name]),
       .remember = [this, name](const MemberMemory& memory) { disks[name] = memory.encode(); }};
@@ -54,12 +54,8 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
     }
     return moved;
   };
-  node.member =
-      std::make_unique<Member>(host, config,
-                               LoadSource{.load = load,
-                                          .streams = streams,
-                                          .store_reached = [&node] { return node.store_reached; },
-                                          .library = &node.library});
+  node.member = std::make_unique<Member>(
+      host, config, LoadSource{.load = load, .streams = streams, .library = &node.library});
   host.add_actor(*node.member);
 }
 

@@ -42,7 +42,6 @@ class ControlPlane {
     std::uint64_t shards_reached = ~std::uint64_t{0};
     Condition condition;
     std::vector<StreamSample> streams;  // Their positions are phases.
-    std::optional<Time> store_reached;
     MadeUpLibrary library;
     std::unique_ptr<Member> member;
     std::unique_ptr<SimulatedEtcd::Client> etcd;
@@ -81,7 +80,6 @@ class ControlPlane {
   World world;
   SimulatedEtcd etcd{world};
   std::map<NodeName, std::string> disks;
-  Duration wall_clock_ahead{};  // For processes that start from now on.
 
  private:
   std::vector<Address> directors_;

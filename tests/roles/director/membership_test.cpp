@@ -765,21 +765,6 @@ TEST(Restarts, WithNoDirectorAnEdgeKeepsItsShareOfTheReserve) {
   EXPECT_NEAR(plane.member("e0").newcomer_level(), 0.5, 0.001);
 }
 
-TEST(Restarts, UnderAClockThatIsAheadLeaveNoBeliefThatOthersReachTheStore) {
-  // Whether the edge's word comes before the cluster's clock is a race.
-  for (std::uint32_t seed = 1; seed <= 20; ++seed) {
-    ControlPlane plane(1, 2, 1, seed);
-    plane.settle();
-    for (const char* name : {"d0", "e0"}) plane.kill(name);
-    plane.wall_clock_ahead = 100h;
-    for (const char* name : {"d0", "e0"}) plane.start(name);
-    plane.node("e0").store_reached = plane.world.host("e0").now();
-    plane.settle();
-    plane.world.run_for(5s);
-    EXPECT_FALSE(plane.member("e1").others_can_save(plane.world.host("e1").now())) << seed;
-  }
-}
-
 TEST(Restarts, AnOldCopyInEtcdDrainsNoNodeThatRestartsWithTheDirector) {
   ControlPlane plane(1, 1, 2);
   plane.settle();

@@ -52,13 +52,12 @@ StreamProcess::StreamProcess(Setting& setting, Host& host, const MemberConfig& c
 
 EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& config)
     : store(host, store_seeds(setting)),
-      relay(host),
       member(host, config,
              {.load = [this](Time now) { return edge.report(store.shards_reached(now)); },
               .streams = [this](Time now) { return edge.sample_streams(now); },
               .store_reached = [this] { return store.last_reached(); },
-              .probe_store = [this] { store.probe_soon(); },
               .shards_reached = [this](Time now) { return store.shards_reached(now); }}),
+      relay(host, member.witness()),
       edge(host, setting.shape.gathers_saves ? static_cast<PositionStore&>(store) : prompt_store,
            member, setting.library, edge_settings(setting, host), setting.world.random()()) {
   store.use_relays([this] { return member.relays(); });

@@ -154,8 +154,8 @@ struct EdgeProcess {
 
   store::StoreClient store;
   PromptStore prompt_store{store};
-  store::Relay relay;
   Member member;
+  store::Relay relay;
   Edge edge;
 };
 

@@ -1,0 +1,137 @@
+#include "protocol/routing/witnesses.h"
+
+#include <set>
+#include <utility>
+
+#include "base/core/promises.h"
+#include "protocol/routing/control_link.h"
+#include "protocol/routing/hashing.h"
+
+namespace convoy {
+namespace {
+
+using promise::kLongestSave;
+
+constexpr Duration kRound = kLongestSave / 10;
+// An edge calls the store's roll twice a second, so this is one call without a quorum.
+constexpr Duration kStoreLostAfter = 6 * kRound;
+// When a save fails in an outage of the store, all news of a quorum is older than this.
+constexpr Duration kFreshReach = kLongestSave * 85 / 100;
+// A witness has so many rounds to be dialled and to answer, before the first save fails.
+constexpr int kRoundsToAnswer = 3;
+static_assert(kStoreLostAfter + kRoundsToAnswer * kRound < kLongestSave);
+
+constexpr std::size_t kWitnessesInOwnZone = 4;
+constexpr std::size_t kWitnessesInOtherZone = 2;
+constexpr std::string_view kQuestion = "store?";
+
+}  // namespace
+
+Time Witnesses::reached() const { return store_reached_().value_or(Time::min()); }
+
+bool Witnesses::others_can_save(Time now) const {
+  const Time since = now - kFreshReach;
+  return (reached_by_any_ >= since && reached() < since) || (unheard() && !severed());
+}
+
+bool Witnesses::unheard() const { return silent_since_ <= read_until_ - kRoundsToAnswer * kRound; }
+
+bool Witnesses::severed() const { return silent_since_ <= read_until_ - kLongestSave; }
+
+bool Witnesses::hears(const ZoneName& zone) const {
+  return zone == self_.zone || std::ranges::any_of(witnesses_, [&](const auto& entry) {
+           return entry.second.zone == zone && entry.second.heard >= read_until_ - kStoreLostAfter;
+         });
+}
+
+// Fewer could hold no quorum, so the store is down whatever has become of them.
+bool Witnesses::most_zones_are_silent() const {
+  std::set zones{self_.zone};
+  for (const auto& [address, witness] : witnesses_) zones.insert(witness.zone);
+  return 2 * std::ranges::count_if(zones, [this](const ZoneName& zone) { return !hears(zone); }) >=
+         std::ssize(zones);
+}
+
+Time Witnesses::poll(Time now) {
+  if (!store_reached_) return kNever;
+  std::erase_if(askers_, [&](const auto& asker) {
+    const bool done = now - asker.second > control::kLongestWait;
+    if (done) network_.close(asker.first);
+    return done;
+  });
+  if (const Time lost = reached() + kStoreLostAfter; now < lost) {
+    silent_since_ = kNever;
+    return lost;
+  }
+  if (now < next_round_) return next_round_;
+  choose();
+  for (auto& [address, witness] : witnesses_) ask(now, address, witness);
+  read_until_ = network_.read_until(now);
+  silent_since_ = most_zones_are_silent() ? std::min(silent_since_, now) : kNever;
+  return next_round_ = now + kRound;
+}
+
+// Each edge has an order of its own, so that no other is asked by them all.
+void Witnesses::choose() {
+  std::multimap<std::pair<bool, std::uint64_t>, const NodeInfo*> edges;
+  for (const auto& [name, node] : map_.nodes) {
+    if (node.role == NodeRole::kEdge && name != self_.name)
+      edges.emplace(std::pair(node.draining, mix(hash_name(self_.name), hash_name(name))), &node);
+  }
+  std::map<Address, Witness> former = std::exchange(witnesses_, {});
+  std::map<ZoneName, std::size_t> seen;
+  for (const auto& [rank, edge] : edges) {
+    const std::size_t most = edge->zone == self_.zone ? kWitnessesInOwnZone : kWitnessesInOtherZone;
+    if (++seen[edge->zone] > most) continue;
+    witnesses_.insert(former.extract(edge->admin_address));
+    witnesses_[edge->admin_address].zone = edge->zone;
+  }
+  for (const auto& [address, witness] : former) {
+    if (witness.link != 0) network_.close(witness.link);
+  }
+}
+
+// After a cut TCP waits for seconds before it sends again, so a silent witness is dialled anew.
+void Witnesses::ask(Time now, const Address& address, Witness& witness) {
+  if (!witness.has_answered) {
+    if (now < witness.asked + promise::kRecovery) return;
+    if (witness.link != 0) network_.reset(std::exchange(witness.link, 0));
+  }
+  if (witness.link == 0)
+    witness.link = network_.dial_node(address + std::string(kNodeLinkPath), *this);
+  witness.asked = now;
+  witness.has_answered = false;
+  network_.send(witness.link, Encoding::kBinary, make_bytes(std::string(kQuestion)));
+}
+
+void Witnesses::answer(Time now, LinkId link) {
+  askers_[link] = now;
+  control::Testimony testimony;
+  testimony.set_reached_ago_us((now - std::max(reached(), now - kLongestSave)).count());
+  network_.send(link, Encoding::kBinary, make_bytes(testimony.SerializeAsString()));
+}
+
+Witnesses::Witness* Witnesses::find(LinkId link) {
+  for (auto& [address, witness] : witnesses_) {
+    if (witness.link == link) return &witness;
+  }
+  return nullptr;
+}
+
+void Witnesses::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
+  Witness* witness = find(link);
+  if (witness == nullptr) return message == kQuestion ? answer(now, link) : network_.close(link);
+  control::Testimony testimony;
+  if (!testimony.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
+  witness->has_answered = true;
+  witness->heard = now;
+  // The answer may have been held up for any time, so its age counts from the question.
+  reached_by_any_ = std::max(reached_by_any_, witness->asked - testimony.reached_ago_us() * 1us);
+}
+
+void Witnesses::on_close(Time /*now*/, LinkId link) {
+  askers_.erase(link);
+  if (Witness* witness = find(link)) witness->link = 0;
+}
+
+}  // namespace convoy

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "base/core/network.h"
+#include "protocol/routing/cluster_map.h"
+
+namespace convoy {
+
+// An edge that has lost the store cannot tell its own cut from the store's outage, and the two need
+// opposite answers. So it asks a few edges of each zone, its *witnesses*, when they last reached
+// the store. This class asks and answers, with no director. It sends nothing while all is well.
+class Witnesses final : public LinkHandler {
+ public:
+  // When this edge last reached a quorum of every shard.
+  using StoreReached = std::function<std::optional<Time>()>;
+
+  // `map` is the owner's, and must outlive this. With no `store_reached` it asks nobody.
+  Witnesses(Network& network, NodeInfo self, const ClusterMap& map, StoreReached store_reached)
+      : network_(network),
+        self_(std::move(self)),
+        map_(map),
+        store_reached_(std::move(store_reached)) {}
+
+  // As EdgeDirectory has them.
+  bool others_can_save(Time now) const;
+  bool severed() const;
+  // It is severed, or will be unless somebody answers soon.
+  bool unheard() const;
+  // Its own zone always counts as heard.
+  bool hears(const ZoneName& zone) const;
+
+  Time poll(Time now);
+  // Give it the links that other edges open, too.
+  void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
+  void on_close(Time now, LinkId link) override;
+
+ private:
+  struct Witness {
+    ZoneName zone;
+    LinkId link = 0;
+    Time asked = Time::min();
+    bool has_answered = false;  // Since then.
+    Time heard = Time::min();
+  };
+
+  Time reached() const;
+  Witness* find(LinkId link);
+  void choose();
+  void ask(Time now, const Address& address, Witness& witness);
+  void answer(Time now, LinkId link);
+  bool most_zones_are_silent() const;
+
+  Network& network_;
+  NodeInfo self_;
+  const ClusterMap& map_;
+  StoreReached store_reached_;
+  std::map<Address, Witness> witnesses_;
+  std::map<LinkId, Time> askers_;  // When each last asked.
+  Time reached_by_any_ = Time::min();
+  Time next_round_ = Time::min();
+  Time read_until_;  // At the last round.
+  Time silent_since_ = kNever;
+};
+
+}  // namespace convoy
