@@ -75,10 +75,14 @@ void Feed::excuse_silence(Time now) {
 void Feed::on_open(Time now, LinkId link) {
   EdgeLink& opened = *find(link);
   opened.on_open(now);
+  time_handover(now, opened);
+}
+
+void Feed::time_handover(Time now, EdgeLink& opened) {
   Request* request = requester_.request();
   if (!requester_.has_asked(&opened) || !request->is_timed()) return;
   reception_.send_holds(now, opened);
-  request->send_timed(now, link, splice_.on_open(now));
+  request->send_timed(now, opened.id(), splice_.on_open(now));
 }
 
 void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view message) {
@@ -305,7 +309,8 @@ void Feed::on_offer(Time now, const wire::Handover& offer) {
   play.frame = offer.frame;
   play.stream = offer.stream;
   splice_.on_offer(now, offer);
-  requester_.ask_for_handover(now, play, offer.edge);
+  if (EdgeLink* standby = requester_.ask_for_handover(now, play, offer.edge))
+    time_handover(now, *standby);
 }
 
 void Feed::accept_handover(Time now, Requester::Admission admission,

@@ -115,6 +115,7 @@ class Feed {
   void end_doubt(Time now);
 
   void on_offer(Time now, const wire::Handover& offer);
+  void time_handover(Time now, EdgeLink& opened);
   void accept_handover(Time now, Requester::Admission admission, const wire::Admitted& admitted);
   void hold_back(Time now, Splice::Early message);
   std::vector<Splice::Early> end_splice(Time now);

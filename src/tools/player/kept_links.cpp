@@ -42,9 +42,10 @@ void KeptLinks::close(LinkId link) {
   std::erase_if(refusers_, [link](const auto& kept) { return kept->id() == link; });
 }
 
-void KeptLinks::close_all() {
-  standby_.reset();
+EdgeLink* KeptLinks::keep_only_standby_to(const Address& edge) {
+  if (standby_ && standby_->address() != edge) standby_.reset();
   close_refusers();
+  return standby_.get();
 }
 
 }  // namespace convoy::player

@@ -25,7 +25,8 @@ class KeptLinks {
   std::unique_ptr<EdgeLink> take(const Address& edge);
   void close(LinkId link);
   void close_refusers() { refusers_.clear(); }
-  void close_all();
+  // Returns it, or null if the standby leads elsewhere.
+  EdgeLink* keep_only_standby_to(const Address& edge);
 
  private:
   std::vector<std::unique_ptr<EdgeLink>> refusers_;

@@ -95,7 +95,7 @@ void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeCh
     return;
   }
   if (link) {
-    link->send(now, play_);
+    if (!is_timed()) link->send(now, play_);
   } else {
     if (dialling() != nullptr && is_behind_proxy(edge)) release(dialling()->link->id());
     link = std::make_unique<EdgeLink>(context_, now, edge,

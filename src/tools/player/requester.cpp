@@ -35,11 +35,12 @@ void Requester::stand_by(Time now, const wire::Play& viewing, Frame near, const 
   if (!edges.empty()) kept_.stand_by(context_, now, edges.front(), viewing.lecture);
 }
 
-void Requester::ask_for_handover(Time now, wire::Play play, const Address& edge) {
-  kept_.close_all();
+EdgeLink* Requester::ask_for_handover(Time now, wire::Play play, const Address& edge) {
+  EdgeLink* standby = kept_.keep_only_standby_to(edge);
   begin(now, std::move(play), {.edges = {edge}}, /*urgent=*/false);
   // Not held back by the rate limit: a late handover is no use.
   request()->advance(now, nullptr, kept_, chooser_);
+  return standby != nullptr && standby->is_open() ? standby : nullptr;
 }
 
 void Requester::begin(Time now, wire::Play play, Choices choices, bool urgent) {

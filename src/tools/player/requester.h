@@ -34,7 +34,8 @@ class Requester {
   // These replace any request. The present link is either `trusted` or `doubted`, if there is one.
   void ask(Time now, wire::Play play, Frame near, bool urgent, const EdgeLink* trusted,
            const EdgeLink* doubted);
-  void ask_for_handover(Time now, wire::Play play, const Address& edge);
+  // Returns the standby, if that leads to the edge and is open.
+  EdgeLink* ask_for_handover(Time now, wire::Play play, const Address& edge);
   // Keeps a connection to the edge that a recovery from `present` would ask first.
   void stand_by(Time now, const wire::Play& viewing, Frame near, const EdgeLink& present);
   void withdraw() { request_.reset(); }

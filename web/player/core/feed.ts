@@ -413,7 +413,8 @@ export class Feed implements LinkEvents {
     if (this.flowing !== (frame !== undefined)) return;
     this.splice.onOffer(offer);
     const play = { ...this.listener.identity(), feed: this.flowing, frame, stream };
-    this.requester.askForHandover(play, edge);
+    const standby = this.requester.askForHandover(play, edge);
+    if (standby) this.onOpen(standby);
   }
 
   private acceptHandover(

@@ -63,6 +63,13 @@ export class KeptLinks {
     for (const link of this.refusers.splice(0)) link.close();
   }
 
+  /** Returns it, unless the standby leads elsewhere. */
+  keepOnlyStandbyTo(edge: string): Link | undefined {
+    if (this.standby?.edge !== edge) this.closeStandby();
+    this.closeRefusers();
+    return this.standby;
+  }
+
   closeAll(): void {
     this.closeStandby();
     this.closeRefusers();

@@ -115,7 +115,7 @@ export class Request {
     const message = { type: "play", request: this.id, ...this.play, within_ms } as const;
     const first = this.timed ? ({ type: "beat" } as const) : message;
     const link = open ?? new Link(this.environment, edge, first, events);
-    open?.send(message);
+    if (!this.timed) open?.send(message);
     // It has just failed, and the others may be back, or accept a new token, long before it is.
     const lastResort =
       started && !dialling && now < this.began + GIVE_UP_MS && routes.suspects(edge);

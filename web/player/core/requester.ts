@@ -89,8 +89,9 @@ export class Requester {
     this.begin({ ...play, switching: true }, { edges: [present.edge], fallbacks: [] }, false);
   }
 
-  askForHandover(play: Play, edge: string): void {
-    this.kept.closeAll();
+  /** Returns the standby, if that leads to the edge and is open. */
+  askForHandover(play: Play, edge: string): Link | undefined {
+    const standby = this.kept.keepOnlyStandbyTo(edge);
     const request = this.begin(
       { ...play, reason: "handover" },
       { edges: [edge], fallbacks: [] },
@@ -98,6 +99,7 @@ export class Requester {
     );
     // Not held back by the rate limit: a late handover is no use.
     request.advance(undefined, this.kept, this.events, this.routes);
+    return standby?.opened ? standby : undefined;
   }
 
   withdraw(): void {
