@@ -11,6 +11,8 @@ constexpr int kDirectors = 2;
 constexpr Duration kBootLimit = 30s;
 // For the map to show a drain, so that the node gets no more work.
 constexpr Duration kDrainNotice = 2s;
+// etcd's default timeout is drawn from 1 to 2 s.
+constexpr Duration kEtcdElection = 2s;
 
 std::vector<Address> names(const char* role, int first, int count) {
   std::vector<Address> all(count);
@@ -22,19 +24,28 @@ std::vector<Address> names(const char* role, int first, int count) {
 
 Cluster::Cluster(World& world, const Shape& shape)
     : setting_{world, shape, KeyedLibrary(shape), SimulatedEtcd(world),
-               names("director", 0, kDirectors)} {
+               names("director", 0, shape.zones ? std::ssize(kZones) : kDirectors)} {
+  for (const Zone one : kZones) {
+    for (Zone other = 1; other < one; ++other)
+      world.set_round_trip(one, other, round_trip_between(one, other));
+  }
   for (int shard = 0; shard < shape.shards; ++shard) {
     setting_.shards.push_back(names("store", shard * shape.replicas, shape.replicas));
   }
   for (const Address& name : names("store", 0, shape.shards * shape.replicas)) {
-    replicas.emplace_back(setting_, name);
+    const int seat = std::ssize(replicas) % shape.replicas;
+    replicas.emplace_back(setting_, name).set_zone(shape.zones ? zone_of_node(seat) : 0);
   }
-  for (const Address& name : setting_.directors) directors.emplace_back(setting_, name).start();
-  for (const Address& name : names("stream", 0, shape.stream_servers)) {
-    stream_servers.emplace_back(setting_, name).start();
-  }
+  const auto start_next = [this](auto& role, const Address& name) {
+    Node& node = role.emplace_back(setting_, name);
+    if (setting_.shape.zones) node.set_zone(zone_of_node(std::ssize(role) - 1));
+    node.start();
+  };
+  for (const Address& name : setting_.directors) start_next(directors, name);
+  for (const Address& name : names("stream", 0, shape.stream_servers))
+    start_next(stream_servers, name);
   for (const Address& name : names("edge", 0, shape.edges)) {
-    edges.emplace_back(setting_, name).start();
+    start_next(edges, name);
     world.host(shape.proxy ? "proxy" : name).machine().set_handshake_time(shape.handshake);
   }
   const Time limit = world.now() + kBootLimit;
@@ -55,6 +66,19 @@ std::vector<Node*> Cluster::nodes() {
   add(stream_servers);
   add(edges);
   return all;
+}
+
+std::vector<Node*> Cluster::nodes_in(Zone zone) {
+  std::vector<Node*> found = nodes();
+  std::erase_if(found, [zone](const Node* node) { return node->zone() != zone; });
+  return found;
+}
+
+DirectorNode* Cluster::leader() {
+  for (DirectorNode& node : directors) {
+    if (node.running() && !troubled(node) && node->director.leader() != nullptr) return &node;
+  }
+  return nullptr;
 }
 
 void Cluster::blame(Node& node, const std::string& kind) {
@@ -93,6 +117,43 @@ void Cluster::repair(Node& node) {
   troubled_.erase(node.name());
   for (check::Fault& fault : faults_) {
     if (fault.node == node.name()) fault.until = std::min(fault.until, elapsed());
+  }
+}
+
+void Cluster::strike_zone(Zone zone, ZoneFault fault) {
+  etcd().stop();
+  setting_.world.at(setting_.world.now() + kEtcdElection, [this] { etcd().start(); });
+  for (DirectorNode& node : directors) {
+    if (node.zone() != zone) continue;
+    setting_.cut_from_etcd.insert(node.name());
+    if (node.running()) node->etcd.set_reachable(false);
+  }
+  for (Node* node : nodes_in(zone)) {
+    if (fault == ZoneFault::kKill) kill(*node);
+    if (fault == ZoneFault::kFreeze) freeze(*node);
+    if (fault == ZoneFault::kIsolate) isolate(*node);
+    if (fault >= ZoneFault::kSever) sever(*node, fault);
+  }
+}
+
+void Cluster::sever(Node& node, ZoneFault fault) {
+  blame(node, "sever");
+  const auto hold_back = [&](const Node& from, const Node& to) {
+    setting_.world.cut(from.name(), to.name());
+    cuts_.emplace(node.name(), std::pair(from.name(), to.name()));
+  };
+  for (const Node* other : nodes()) {
+    if (other->zone() == node.zone()) continue;
+    if (fault != ZoneFault::kSeverInwards) hold_back(node, *other);
+    if (fault != ZoneFault::kSeverOutwards) hold_back(*other, node);
+  }
+}
+
+void Cluster::repair_zone(Zone zone) {
+  for (Node* node : nodes_in(zone)) repair(*node);
+  for (DirectorNode& node : directors) {
+    if (node.zone() == zone && setting_.cut_from_etcd.erase(node.name()) != 0)
+      node->etcd.set_reachable(true);
   }
 }
 

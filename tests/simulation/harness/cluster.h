@@ -8,6 +8,22 @@
 
 namespace convoy::testing {
 
+enum class ZoneFault : std::uint8_t {
+  kKill,
+  kFreeze,
+  kIsolate,
+  kSever,         // From the other zones, and not from students,
+  kSeverInwards,  // or in one direction alone.
+  kSeverOutwards,
+};
+
+inline constexpr std::array kZoneFaultNames{"Kill",  "Freeze",       "Isolate",
+                                            "Sever", "SeverInwards", "SeverOutwards"};
+
+constexpr const char* name_of(ZoneFault fault) {
+  return kZoneFaultNames.at(static_cast<std::size_t>(fault));
+}
+
 // Every node of a cluster, and the faults that can be done to them. Each fault is logged, as the
 // promise checkers excuse only what a logged fault explains.
 class Cluster {
@@ -19,6 +35,9 @@ class Cluster {
   Duration elapsed() const { return setting_.world.now() - started_; }
   SimulatedEtcd& etcd() { return setting_.etcd; }
   std::vector<Node*> nodes();
+  std::vector<Node*> nodes_in(Zone zone);
+  // Null while none is elected.
+  DirectorNode* leader();
 
   std::deque<EdgeNode> edges;
   std::deque<StreamNode> stream_servers;
@@ -34,6 +53,9 @@ class Cluster {
   void blame(Node& node, const std::string& kind);
   // Restarts, wakes and reconnects the node, as far as it needs to.
   void repair(Node& node);
+  // Counts as a failure of each of its nodes. Its member of etcd is taken to be that one's leader.
+  void strike_zone(Zone zone, ZoneFault fault);
+  void repair_zone(Zone zone);
   // Drains an edge or a stream server, and restarts it once it is empty. That is no fault.
   void restart_gently(Node& node, std::function<void()> restarted);
   bool troubled(const Node& node) const { return troubled_.contains(node.name()); }
@@ -48,6 +70,7 @@ class Cluster {
   StreamNode& carrier_of(LectureId lecture);
 
  private:
+  void sever(Node& node, ZoneFault fault);
   void restart_when_drained(Node& node, const std::function<void()>& restarted);
 
   Setting setting_;

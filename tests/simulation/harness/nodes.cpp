@@ -32,7 +32,8 @@ MemberConfig Node::membership(std::uint32_t capacity) const {
                    .role = role_,
                    .address = address(),
                    .admin_address = name(),
-                   .capacity = capacity},
+                   .capacity = capacity,
+                   .zone = zone_name(zone_)},
           .directors = setting_.directors,
           .clock_offset = kWallClockAtWorldZero + (world.now() - host_.now()) + clock_error,
           .seed = world.random()(),
@@ -71,6 +72,7 @@ EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& confi
 
 DirectorProcess::DirectorProcess(Setting& setting, Host& host, const MemberConfig& config)
     : etcd(setting.etcd, host), director(host, etcd, config) {
+  etcd.set_reachable(!setting.cut_from_etcd.contains(host.address()));
   host.listen_for_nodes(director);
   host.add_actor(director);
 }

@@ -8,6 +8,7 @@
 #include "roles/store/relay.h"
 #include "roles/store/store_client.h"
 #include "roles/stream/stream_server.h"
+#include "simulation/harness/zones.h"
 #include "support/etcd/simulated_etcd.h"
 #include "support/store/simulated_node.h"
 
@@ -35,6 +36,8 @@ struct Shape {
   // An edge's processor time for a TLS handshake. It is spent even if the player has given up.
   Duration handshake = 500us;
   bool proxy = false;  // Viewers shake hands with the host "proxy", which takes that time.
+  bool zones = false;
+  bool listed = false;  // Each zone lists its students' networks.
 };
 
 class PromptStore final : public PositionStore {
@@ -74,6 +77,7 @@ struct Setting {
   SimulatedEtcd etcd;
   std::vector<Address> directors;
   std::vector<std::vector<Address>> shards;
+  std::set<Address> cut_from_etcd;
 };
 
 // A machine and the process on it. Its name is also its address.
@@ -84,6 +88,9 @@ class Node {
   virtual ~Node() = default;
 
   NodeRole role() const { return role_; }
+  Zone zone() const { return zone_; }
+  // Before its process joins the cluster.
+  void set_zone(Zone zone) { host_.set_site(zone_ = zone); }
   const Address& name() const { return host_.address(); }
   // Where viewers dial an edge.
   Address address() const {
@@ -110,6 +117,7 @@ class Node {
 
  private:
   NodeRole role_;
+  Zone zone_ = 0;
   Host& host_;
 };
 

@@ -46,6 +46,7 @@ std::size_t Simulation::add(Audience audience) {
   const std::size_t number = crowds_.size();
   Host& machine = machine_of(number);
   machine.set_distance(shape.viewer_distance);
+  machine.set_site(audience.zone);
   if (shape.tls) machine.use_tls();
   Crowd& crowd = crowds_.emplace_back(std::move(audience.trace));
   load::SwarmSettings settings;

@@ -17,6 +17,7 @@ struct Audience {
   // Stands between the players and their machine's network.
   std::function<Network&(Network&)> adapt;
   bool remember_viewings = true;
+  Zone zone = 0;  // They are as far from the other zones as its nodes are.
 };
 
 // A cluster, its audiences and the checks on both, all decided by one seed.
@@ -68,8 +69,9 @@ class Simulation : private load::Page {
   Duration clock_offset_{};
   std::size_t next_map_source_ = 0;
   std::deque<Crowd> crowds_;
-  std::vector<std::uint64_t> streams_;  // A sample every 10 ms.
-  std::set<Address> troubled_servers_;  // At the last sample.
+  std::map<StudentId, ZoneName> homes_;  // Of those who are listed.
+  std::vector<std::uint64_t> streams_;   // A sample every 10 ms.
+  std::set<Address> troubled_servers_;   // At the last sample.
   std::vector<std::string> broken_invariants_;
 };
 

@@ -37,7 +37,8 @@ void World::isolate(const Address& address) {
 }
 
 void World::heal(const Address& from, const Address& to) {
-  cuts_.erase({from, to});
+  cuts_[from].erase(to);
+  if (cuts_[from].empty()) cuts_.erase(from);
   retry_held();
 }
 
@@ -56,10 +57,13 @@ void World::heal_all_with_backoff(Duration backoff) {
 }
 
 bool World::is_cut(const Host& from, const Host& to) const {
-  return std::ranges::any_of(cuts_, [&](const auto& cut) {
-    return (cut.first == "*" || cut.first == from.address()) &&
-           (cut.second == "*" || cut.second == to.address());
-  });
+  return !cuts_.empty() && (holds_back(from.address(), to) || holds_back("*", to));
+}
+
+bool World::holds_back(const Address& from, const Host& to) const {
+  const auto targets = cuts_.find(from);
+  return targets != cuts_.end() &&
+         (targets->second.contains(to.address()) || targets->second.contains("*"));
 }
 
 LinkId World::dial(Host& from, const Address& to, LinkHandler& handler, Packet first) {
@@ -78,7 +82,8 @@ void World::push(LinkId sender, Packet packet) {
   Pipe& pipe = found->second;
   pipe.closed = packet.kind == Packet::Kind::kClose;
   const Duration one_way = random_between(random_, latency_, latency_ + jitter_) +
-                           pipe.from->distance_ + pipe.to->distance_;
+                           pipe.from->distance_ + pipe.to->distance_ +
+                           between_sites_[pipe.from->site_][pipe.to->site_];
   const std::size_t size = packet.bytes ? packet.bytes->size() : 0;
   const Duration wait = pipe.from->machine_.transmit(now_, size);
   const Duration queued = std::min(wait, Machine::kLinkQueue);
@@ -181,9 +186,9 @@ void World::accept(Host& host, LinkId link, const Packet& packet) {
   }
   host.links_.emplace(link, handler);
   push(link, {Packet::Kind::kAccept});
-  if (viewer)
-    return host.viewer_handler_->on_viewer(host.now(), link, Grant{packet.bytes->joined()});
-  handler->on_open(host.now(), link);
+  if (!viewer) return handler->on_open(host.now(), link);
+  const Grant grant{.student = packet.bytes->joined()};
+  host.viewer_handler_->on_viewer(host.now(), link, grant);
 }
 
 void World::retry_held() {

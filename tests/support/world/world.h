@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -48,6 +49,10 @@ class Host : public Network {
 
   // Adds to the time that every message to or from this host takes.
   void set_distance(Duration one_way) { distance_ = one_way; }
+  // See World::set_round_trip. A host at site 0 is near to all.
+  void set_site(std::size_t site) { site_ = site; }
+  // Edges then find its viewers' address on a network of that zone.
+  void list_for(std::string zone) { listed_for_ = std::move(zone); }
 
   // A player's dial spends two round trips of that distance on TCP and TLS before it can ask.
   void use_tls() { tls_ = true; }
@@ -73,6 +78,8 @@ class Host : public Network {
   Address address_;
   Duration clock_offset_;
   Duration distance_{};
+  std::size_t site_ = 0;
+  std::string listed_for_;
   Machine machine_;
   Time busy_until_;  // In the world's time.
   LinkHandler* node_handler_ = nullptr;
@@ -105,7 +112,7 @@ class World {
   void run_for(Duration duration);
 
   // Holds back what `from` sends to `to`. "*" stands for every host.
-  void cut(const Address& from, const Address& to) { cuts_.emplace(from, to); }
+  void cut(const Address& from, const Address& to) { cuts_[from].insert(to); }
   void isolate(const Address& address);
   void heal(const Address& from, const Address& to);
   void heal_all();
@@ -120,6 +127,11 @@ class World {
     Time free;
   };
   Way& way(const Address& from, const Address& to) { return ways_[{&host(from), &host(to)}]; }
+
+  // Adds to the round trip between the hosts of two sites.
+  void set_round_trip(std::size_t site, std::size_t other, Duration round_trip) {
+    between_sites_.at(site).at(other) = between_sites_.at(other).at(site) = round_trip / 2;
+  }
 
   // A hash of every delivery so far. Two runs of one seed must agree on it.
   std::uint64_t fingerprint() const { return fingerprint_; }
@@ -160,6 +172,7 @@ class World {
   void accept(Host& host, LinkId link, const Packet& packet);
   void retry_held();
   bool is_cut(const Host& from, const Host& to) const;
+  bool holds_back(const Address& from, const Host& to) const;
 
   struct Event {
     Time when;
@@ -179,8 +192,9 @@ class World {
   std::map<Address, Host> hosts_;
   std::unordered_map<LinkId, Pipe> pipes_;
   std::set<LinkId> held_;
-  std::set<std::pair<Address, Address>> cuts_;
+  std::map<Address, std::set<Address>> cuts_;  // By the sender.
   std::map<std::pair<const Host*, const Host*>, Way> ways_;
+  std::array<std::array<Duration, 4>, 4> between_sites_{};  // One way.
   LinkId next_link_ = 2;
   std::uint64_t fingerprint_ = 0;
 };
