@@ -224,7 +224,8 @@ void Leader::tick(Time now) {
     network_.close(link);
     peers_.erase(link);
   }
-  roster_.strand(now, strandings_.decide(now, roster_.entries(), edge_reports_));
+  const std::set<NodeName> stranded = strandings_.decide(now, roster_.entries(), edge_reports_);
+  for (const LinkId link : roster_.strand(now, stranded)) answer(now, link, peers_.at(link));
   roster_.review_room(now, reserve_nodes_);
   roster_.review_slots(reserve_nodes_);
   roster_.review_shares();

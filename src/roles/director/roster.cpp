@@ -324,13 +324,16 @@ bool Roster::forget(const NodeName& name) {
   return true;
 }
 
-void Roster::strand(Time now, const std::set<NodeName>& edges) {
+std::vector<LinkId> Roster::strand(Time now, const std::set<NodeName>& edges) {
+  std::vector<LinkId> links;
   for (auto& [name, entry] : entries_) {
     if (entry.stranded == edges.contains(name)) continue;
     entry.stranded = !entry.stranded;
     if (entry.stranded) spdlog::warn("edge {} is cut off from the position store: draining", name);
     update_draining(now, entry);
+    if (entry.link != 0) links.push_back(entry.link);
   }
+  return links;
 }
 
 bool Roster::is_cut_off(Time now) const {

@@ -90,8 +90,9 @@ class Roster {
                                          Duration clock = {});
   // False if the node is alive. One that starts again joins as a new one.
   bool forget(const NodeName& name);
-  // These edges drain, and no others for that reason.
-  void strand(Time now, const std::set<NodeName>& edges);
+  // These edges drain, and no others for that reason. Returns the links of those to whom it is
+  // news.
+  std::vector<LinkId> strand(Time now, const std::set<NodeName>& edges);
 
   // Marks the overdue as dead, and returns their links.
   std::vector<LinkId> expire(Time now);
