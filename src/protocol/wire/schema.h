@@ -143,7 +143,11 @@ void fields(auto& io, Is<Admitted> auto& admitted) {
   io.optional("seen", admitted.seen);
 }
 
-void fields(auto& io, Is<Pass> auto& pass) { io.required("pass", pass.pass); }
+void fields(auto& io, Is<Pass> auto& pass) {
+  io.required("pass", pass.pass);
+  io.optional("standby", pass.standby);
+}
+
 void fields(auto& io, Is<Company> auto& company) { io.optional("wait_ms", company.wait); }
 
 void fields(auto& io, Is<Refused> auto& refused) {

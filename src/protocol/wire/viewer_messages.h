@@ -151,6 +151,7 @@ struct Admitted {
 // Replaces the one in `admitted`. It proves to any edge that the viewer is owed these frames.
 struct Pass {
   std::string pass;
+  bool standby = false;  // As in Admitted, for those who came before the edge asked for that.
 };
 
 // At an action that the buffer absorbs, leave this stream if there is video for this wait, and
