@@ -263,22 +263,24 @@ TEST(Shortage, NobodyGoesBackHoweverDeepAnEdgesBacklog) {
   }
 }
 
-// The store's own timeouts must not keep the backlog under suspicion.
+// The store fails two seconds after a backlog, and a stream server two seconds after that.
 TEST(Shortage, AStoreThatFailsJustAfterABacklogLeavesNoVictimWaiting) {
-  Crowded crowded(kEdgeLink, 1);
-  Cluster& cluster = crowded.cluster;
-  crowded.leave(cluster.edges[0], 0.4);
-  crowded.simulation.run_until(kEvent + 1s);
-  crowded.leave(cluster.edges[0], 1);
-  crowded.simulation.run_until(kEvent + 4s);
-  cluster.kill(cluster.replicas[0]);
-  cluster.kill(cluster.replicas[1]);
-  crowded.simulation.run_until(kEvent + 19s);
-  cluster.kill(crowded.busiest(NodeRole::kStream));
-  crowded.simulation.finish();
-  const check::Verdict early = crowded.simulation.verdict(crowded.early);
-  EXPECT_GT(early.victims, 0);
-  EXPECT_EQ(early.violations[check::Promise::kResume], 0);
+  for (const auto fail : {&Cluster::kill, &Cluster::freeze, &Cluster::isolate}) {
+    Crowded crowded(kEdgeLink, 1);
+    Cluster& cluster = crowded.cluster;
+    crowded.leave(cluster.edges[0], 0.4);
+    crowded.simulation.run_until(kEvent + 1s);
+    crowded.leave(cluster.edges[0], 1);
+    crowded.simulation.run_until(kEvent + 3s);
+    for (const std::size_t index : {0, 1}) (cluster.*fail)(cluster.replicas[index]);
+    crowded.simulation.run_until(kEvent + 5s);
+    cluster.kill(crowded.busiest(NodeRole::kStream));
+    crowded.simulation.finish();
+    const check::Verdict early = crowded.simulation.verdict(crowded.early);
+    EXPECT_GT(early.victims, 0);
+    EXPECT_EQ(early.violations[check::Promise::kResume], 0);
+    EXPECT_EQ(early.violations[check::Promise::kOrder], 0);
+  }
 }
 
 TEST(KnownBug, ALoneEdgeWhoseLinkCollapsesAcknowledgesSavesLate) {

@@ -24,6 +24,8 @@ class PositionStore {
     // The key's shard has not gone back in time since, as by the loss of most of its disks.
     Time intact_since = Time::min();
     std::optional<Fact> fact;  // In place of `record`, if that is what the key holds.
+    // With no quorum: one has just said that it serves, and it was the way there that stalled.
+    bool held_up = false;
 
     std::optional<Frame> place() const { return record ? record->place() : std::nullopt; }
   };

@@ -29,7 +29,6 @@ class Admission {
   std::size_t places_taken() const { return places_taken_; }
   void describe(EdgeStats& stats) const;
   const Room& room() const { return room_; }
-  bool explains_timeout(Time now) { return room_.explains_timeout(now); }
   // If it sent these copies of its streams, in full batches.
   Room::Load overload(const Work& copies) const { return room_.overload(copies + streams()); }
   // True if the edge must now shed its overload.

@@ -44,7 +44,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   }
   Viewer* find(LinkId link) override;
   void serve(Time now, Viewer& viewer) override;
-  bool explains_timeout(Time now) override { return admission_.explains_timeout(now); }
+  bool backlogged() const override { return admission_.room().backlogged(); }
 
   void handle(Time now, Viewer& viewer, const wire::Play& play);
   void handle(Time now, Viewer& viewer, const wire::Halt& halt);

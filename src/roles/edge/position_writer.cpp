@@ -198,6 +198,7 @@ void PositionWriter::answer(Time now) {
 
 PositionStore::Callback PositionWriter::then(void (PositionWriter::*next)(Time)) {
   return [self = shared_from_this(), next](Time now, const PositionStore::Result& result) {
+    self->held_up_ = result.held_up;
     if (!result.quorum) return self->finish(now, wire::Unsaved{self->in_hand_.sequence});
     self->known_ = result;
     std::invoke(next, *self, now);

@@ -25,6 +25,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   std::uint64_t viewing() const { return viewing_; }
   bool owes_answer() const { return busy_; }
+  // As the store said of the save in hand.
+  bool held_up() const { return held_up_; }
 
   // `saved` is the stored place that a play with no frame was given.
   void on_admitted(const wire::Play& play, std::optional<Frame> saved);
@@ -71,6 +73,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   wire::Save in_hand_;
   std::optional<wire::Save> waiting_;
   bool busy_ = false;
+  bool held_up_ = false;
   bool hurried_ = false;   // Until it has no save left.
   bool in_haste_ = false;  // Until the save that came with a recovery is answered.
 };

@@ -18,7 +18,7 @@ class Saving {
     virtual void refuse(Time now, Viewer& viewer, wire::RefusalReason reason,
                         wire::Shortage short_of) = 0;
     // As Room has it.
-    virtual bool explains_timeout(Time now) = 0;
+    virtual bool backlogged() const = 0;
 
    protected:
     ~Listener() = default;

@@ -54,7 +54,6 @@ void LinkLag::note_progress(Time now) {
 }
 
 void LinkLag::note_transit(Time now, Duration transit, Duration tolerance) {
-  transit_ = transit;
   // A backlog that grows more slowly than this takes little of a window's margin.
   if (!usual_ || now - levelled_ >= promise::kRateWindow) {
     rises_ = 0;

@@ -34,10 +34,6 @@ class LinkLag {
     return marks_.empty() ? 0s
                           : now - marks_.front().sent - usual_.value_or(last_.least_round_trip);
   }
-  // How long a message now takes, at least.
-  Duration transit(Time now) const {
-    return marks_.empty() ? transit_ : std::max(transit_, now - marks_.front().sent);
-  }
   const PathState& last() const { return last_; }
 
  private:
@@ -57,7 +53,6 @@ class LinkLag {
   PathState at_loss_;       // When it last got through after one.
   int losses_ = 0;
   Time last_loss_;
-  Duration transit_{};  // The latest.
   int rises_ = 0;
   std::optional<Duration> usual_;  // The least transit before the first rise,
   Duration level_{};               // the transit at the latest,

@@ -68,13 +68,6 @@ bool LinkWatch::most_fall_behind() const {
   return is_most(behind_or_silent, std::ssize(sample_)) && 2 * struggling >= tolerance_.least_links;
 }
 
-bool LinkWatch::most_are_slow() const {
-  const auto slow = std::ranges::count_if(sample_, [&](const auto& entry) {
-    return entry.second.lag.transit(last_look_) > promise::kCoveredDelay;
-  });
-  return is_most(slow, std::ssize(sample_));
-}
-
 double LinkWatch::share_silent_for(Duration silence) const {
   if (sample_.size() < tolerance_.least_links) return 0;
   const auto silent = std::ranges::count_if(

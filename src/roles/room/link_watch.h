@@ -37,8 +37,6 @@ class LinkWatch {
   bool backlogged() const { return backlog_ > tolerance_.delay; }
   // Most backlogs keep growing, though some links may be spared.
   bool most_fall_behind() const;
-  // Most links' messages take longer than the covered delay, whether or not that is new.
-  bool most_are_slow() const;
   const Bytes& bytes() const { return bytes_; }
   // The share of the links that have acknowledged nothing for this long, though they have bytes to.
   double share_silent_for(Duration silence) const;

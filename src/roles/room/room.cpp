@@ -30,8 +30,6 @@ constexpr double kHiccupCarries = 0.55;
 // When still less gets through, it shows the collapse and not the capacity, and those who stay need
 // room to dial anew. If not even this fits, the next verdict finds that.
 constexpr double kFitsAfterCollapse = 0.4;
-// A deep backlog ends the connections that show it, and may go on for this long with no sign.
-constexpr Duration kUnseenBacklog = 10s;
 
 double share_of_a_byte(const Usage& usage) {
   return usage.link_bytes_per_second > 0 ? 1 / usage.link_bytes_per_second : 0;
@@ -82,20 +80,15 @@ bool Room::look(Time now, const Carried& carried) {
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
-  // Frames are late after an outage too, when no backlog is left.
-  if (jammed() || guard() == Shortage::kProcessor) unheard_until_ = now + kUnseenBacklog;
   // A delay is no trouble, but what gets through is measured from its start, in case it grows.
   const bool calm = trouble_ == 0s && !links_.delayed();
   if (calm || now < patient_until_) start_afresh();
   return troubled && judge_backlog(carried.flowing);
 }
 
-bool Room::explains_timeout(Time now) {
-  if (now >= unheard_until_)
-    return links_.most_fall_behind() || links_.backlog() > promise::kCoveredDelay;
-  // A backlog that stands still shows no rise. Timeouts alone may be those of an outage.
-  if (links_.most_are_slow()) unheard_until_ = now + kUnseenBacklog;
-  return true;
+bool Room::backlogged() const {
+  return guard() == Shortage::kProcessor || jammed() || links_.most_fall_behind() ||
+         links_.backlog() > promise::kCoveredDelay;
 }
 
 Work Room::done_since(const Totals& then) const {

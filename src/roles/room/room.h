@@ -50,8 +50,8 @@ class Room {
   Duration time_for_backlog() const { return time_for_backlog_; }
   // Peers should allow for long delays before they take this node for dead, and it for them.
   bool congested(Time now) const { return now < congested_until_; }
-  // For each answer that does not come: whether this node's own backlog may have held it up.
-  bool explains_timeout(Time now);
+  // What it sends is held up at this moment, so a peer's silence says nothing of the peer.
+  bool backlogged() const;
 
   // Its room has been lowered by what may have been a hiccup.
   bool in_doubt() const { return link_.in_doubt(); }
@@ -99,7 +99,6 @@ class Room {
   Time queue_matters_until_ = Time::min();
   Time patient_until_ = Time::min();
   Time congested_until_ = Time::min();
-  Time unheard_until_ = Time::min();
 };
 
 }  // namespace convoy

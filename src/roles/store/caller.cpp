@@ -209,6 +209,7 @@ void Caller::take_over(Time now, const Address& address, LinkId scout) {
     spdlog::warn("store: {} is in reach only through a relay", address);
   line.relay = relay;
   line.relays_tried = {relay};
+  line.redialled = now;
   if (line.link != 0) network_.reset(line.link);
   addresses_.erase(std::exchange(line.link, scout));
   for (const auto& [id, done] : std::exchange(line.waiting, {})) done(now, nullptr);

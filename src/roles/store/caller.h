@@ -46,6 +46,7 @@ class Caller final : public LinkHandler, public Actor {
     // When a probe last found it serving, with no relay between, and which store.
     Time last_serving = Time::min();
     std::uint64_t store_served = 0;
+    Time redialled = Time::min();  // When it last took a new link in place of a stalled one.
     // What to add to a Time for the time since 1970 by its clock, as a probe last found it.
     std::optional<Duration> clock_offset;
   };

@@ -24,6 +24,14 @@ bool Reach::reaches(Time now, std::size_t shard) const {
   return shards_[shard].asked >= now - shards_[shard].usual_wait - kOutOfReach;
 }
 
+bool Reach::held_up(Time now, std::size_t shard) const {
+  const Seats serving = lately_serving(now, shard);
+  const Seats redialled = seats_where(layout_.shards[shard], [&](const Member& member) {
+    return caller_.seen(member.address).redialled >= now - kOutOfReach;
+  });
+  return is_quorum(layout_.shards[shard], serving) && (serving & redialled).any();
+}
+
 Seats Reach::lately_serving(Time now, std::size_t shard) const {
   return seats_where(layout_.shards[shard], [&](const Member& member) {
     const Caller::Sighting& seen = caller_.seen(member.address);

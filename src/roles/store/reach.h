@@ -26,6 +26,8 @@ class Reach {
   void forget() { shards_ = {}; }
 
   bool reaches(Time now, std::size_t shard) const;
+  // A quorum serves, but some of it could say so only over a new link.
+  bool held_up(Time now, std::size_t shard) const;
   // Of the last roll call that completed, or Time::min(). A network can hold an answer for a
   // second, so what others are told goes by the asking.
   Time asked(std::size_t shard) const { return shards_[shard].asked; }

@@ -367,7 +367,7 @@ Time StoreClient::expire(Time now, std::vector<Operation>& operations) {
     // A failed save sends a victim back, so its answer must not be waiting unread. A read has a
     // viewer waiting for a refusal.
     if (operation.deadline < (operation.is_read ? now : read_until) + kDeadlineGrain) {
-      failed_.push_back({.done = std::exchange(operation.done, nullptr)});
+      failed_.push_back({.key = operation.key, .done = std::exchange(operation.done, nullptr)});
     } else {
       earliest = std::min(earliest, operation.deadline);
     }
@@ -380,7 +380,9 @@ void StoreClient::finish(Time now, Operation& operation, bool quorum) {
   --stats_.pending;
   ++(!quorum ? stats_.failures : operation.is_read ? stats_.reads : stats_.writes);
   const Value& value = quorum ? operation.value : kAbsent;
-  const Result result{quorum, decode_value(value), operation.intact_since, decode_fact(value)};
+  Result result{quorum, decode_value(value), operation.intact_since, decode_fact(value)};
+  if (!quorum && layout_.known() && !operation.key.empty())
+    result.held_up = reach_.held_up(now, layout_.route(slot_of(operation.key)).source);
   std::exchange(operation.done, nullptr)(now, result);
 }
 

@@ -206,7 +206,7 @@ TEST_F(RoomWithALongerRoute, BlamesNoTimeoutOnAMomentOfLateFrames) {
   run(Paths::kStep, 0);
   carried.late = false;
   run(1s, 0);
-  EXPECT_FALSE(room.explains_timeout(paths.now));
+  EXPECT_FALSE(room.backlogged());
 }
 
 TEST_F(RoomWithALongerRoute, TakesNoStallOfItsOwnForADelay) {
