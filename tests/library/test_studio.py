@@ -86,6 +86,9 @@ class InAFolder(unittest.TestCase):
         self.studio = self.start_studio("a", **settings)
 
     def ask(self, method, path, body=None, headers={}, token=None):
+        lecture = re.match(r"(/v1/studio/lectures/\d+).*(course=[^&]*)", path)
+        if lecture and method != "GET" and "revision=" not in path:
+            path += "&revision=" + (self.ask("GET", "?".join(lecture.groups()), token=token).json or {}).get("revision", "0")
         return ask(self.studio.port, token or self.teacher, method, path, body, headers)
 
     def create(self, length, token=None, **metadata):
@@ -142,21 +145,39 @@ class InAFolder(unittest.TestCase):
         self.assertEqual(self.original(self.outcome(upload)["lecture"]), data)
         self.assertEqual([each["title"] for each in self.overview()["lectures"]], ["Óptica <1>"])
 
-    def test_a_studio_that_wakes_undoes_no_later_edit(self):
-        lecture = self.lecture(release="never")
+    def hold_up(self, method, path, body=None, token=None):
+        """Leaves a request at a frozen studio, on an open connection. Returns what wakes it and gives its status."""
         frozen, self.studio = self.studio, self.start_studio("b")
         frozen.send_signal(signal.SIGSTOP)
         os.waitpid(frozen.pid, os.WUNTRACED)
-        given_up = http.client.HTTPConnection("127.0.0.1", frozen.port, timeout=90)
-        self.addCleanup(given_up.close)
-        path = f"/v1/studio/lectures/{lecture}?course={self.course}"
-        given_up.request("PATCH", path, '{"release": "now"}', {"Authorization": f"Bearer {self.teacher}"})
-        given_up.sock.shutdown(socket.SHUT_WR)
+        waiting = http.client.HTTPConnection("127.0.0.1", frozen.port, timeout=90)
+        self.addCleanup(waiting.close)
+        waiting.request(method, path, body, {"Authorization": f"Bearer {token or self.teacher}"})
+        return lambda: frozen.send_signal(signal.SIGCONT) or waiting.getresponse().status
+
+    def take_over_path(self, teacher):
+        self.overview()
+        [other] = self.overview("copy", teacher)["other_courses"]
+        self.assertEqual([other["course"], other["title"], other["lectures"]], [self.course, "", 1])
+        return f"/v1/studio/take-over?course=copy&from={self.course}&revision={other.get('revision')}"
+
+    def test_a_studio_that_wakes_undoes_no_later_edit(self):
+        lecture = self.lecture(release="never")
+        path = f"/v1/studio/lectures/{lecture}?course={self.course}&revision="
+        wake = self.hold_up("PATCH", f"{path}{self.overview()['lectures'][0].get('revision')}", '{"release": "now"}')
         self.assertEqual(self.edit(lecture, {"release": "now"}).status, 200)
         hidden = self.edit(lecture, {"release": "never"}).json["release"]
-        frozen.send_signal(signal.SIGCONT)
-        given_up.getresponse().read()
-        self.assertEqual(self.edit(lecture, {"order": 1}).json["release"], hidden)
+        self.assertEqual((wake(), self.edit(lecture, {"order": 1}).json["release"]), (409, hidden))
+        self.assertEqual(self.ask("PATCH", path, {"order": 2}).status, 428)
+
+    def test_a_take_over_that_was_held_up_undoes_no_later_edit(self):
+        lecture = self.lecture()
+        teacher = self.token("ada", "copy", "--teacher")
+        take = self.take_over_path(teacher)
+        wake = self.hold_up("POST", take, token=teacher)
+        self.assertEqual(self.ask("POST", take, token=teacher).json["lectures"], 1)
+        self.cluster.run("lectures", "edit", lecture, "--course", self.course)
+        self.assertEqual((wake(), self.edit(lecture, {"order": 1}).json["courses"]), (409, [self.course]))
 
     def test_each_upload_is_converted_once_through_kills(self):
         uploads = [self.upload(self.video, title=str(number)) for number in range(4)]
@@ -306,8 +327,9 @@ class InAFolder(unittest.TestCase):
             command = f"ffmpeg -v error -xerror -i http://127.0.0.1:{self.edge}{link} -map 0:v:0 -map 0:a:0 -f framemd5 -"
             return re.findall(r"^0,.* (\w+)$", subprocess.check_output(command.split(), text=True), re.MULTILINE)
 
-        self.edit(lecture, {"downloads": True})
+        revision = self.edit(lecture, {"downloads": True}).json["revision"]
         old = new_links()
+        self.assertEqual(self.overview()["lectures"][0]["revision"], revision)
         whole = pictures(old[0])
         self.assertEqual((len(whole), pictures(old[1])), (250, whole))
         self.assertTrue(self.edit(lecture, {"trim": {"first": 100, "end": 213}}).json["confirmed"])
@@ -338,9 +360,9 @@ class InAFolder(unittest.TestCase):
         teacher, student = self.token("ada", "copy", "--teacher"), self.token("cy", "copy")
         take = f"/v1/studio/take-over?course=copy&from={self.course}"
         self.assertEqual(self.ask("POST", take, token=teacher).status, 403)
-        self.overview()
-        self.assertEqual(self.overview("copy", teacher)["other_courses"], [{"course": self.course, "title": "", "lectures": 1}])
-        self.assertEqual([self.ask("POST", take, token=teacher).json["lectures"] for _ in range(2)], [1, 0])
+        take = self.take_over_path(teacher)
+        self.assertEqual(self.ask("POST", take, token=teacher).json["lectures"], 1)
+        self.assertEqual(self.ask("POST", take, token=teacher).status, 409)
         wait_until("the old link works", lambda: self.watch(student, lecture).status == 200)
         self.assertEqual(self.edit(lecture, {"release": "2999-01-01T00:00Z"}, "copy", teacher).json["owner"], "copy")
         self.assertEqual([self.watch(token, lecture).status for token in (self.student, student)], [200, 403])

@@ -21,6 +21,7 @@ export interface Trim {
 
 export interface Lecture {
   id: number;
+  revision: string;
   title: string;
   owner: string;
   courses: string[];
@@ -65,7 +66,7 @@ export interface Overview {
   lectures: Lecture[];
   removed: Lecture[];
   uploads: Upload[];
-  other_courses: { course: string; title: string; lectures: number }[];
+  other_courses: { course: string; title: string; lectures: number; revision: string }[];
   largest_upload_bytes: number;
 }
 
@@ -114,10 +115,22 @@ export class Client {
     return JSON.parse(await this.ask("GET", "studio/course")) as Overview;
   }
 
-  async edit(lecture: number, edit: Edit): Promise<Lecture> {
-    return JSON.parse(
-      await this.ask("PATCH", `studio/lectures/${lecture}`, {}, JSON.stringify(edit)),
-    ) as Lecture;
+  edit(lecture: number, edit: Edit): Promise<Lecture> {
+    return this.change("PATCH", lecture, "", {}, JSON.stringify(edit));
+  }
+
+  /** Every try names the revision of this moment, so one that is held up undoes no later change. */
+  async change(
+    method: string,
+    lecture: number,
+    part: string,
+    fields: Record<string, string>,
+    body?: BodyInit,
+  ): Promise<Lecture> {
+    const path = `studio/lectures/${lecture}`;
+    const { revision } = JSON.parse(await this.ask("GET", path)) as Lecture;
+    const answer = await this.ask(method, path + part, { ...fields, revision }, body);
+    return JSON.parse(answer) as Lecture;
   }
 
   /** Of each studio in turn, as every request may be repeated. Throws a Refusal. */

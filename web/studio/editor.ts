@@ -166,17 +166,9 @@ export class Editor {
     return outcomeOf(await this.page.client.edit(this.lecture.id, edit), text);
   }
 
-  private askCaptions(method: string, language: string, file?: File): Promise<string> {
-    return this.page.client.ask(
-      method,
-      `studio/lectures/${this.lecture.id}/captions`,
-      { language },
-      file,
-    );
-  }
-
   private async changeCaptions(method: string, language: string, file?: File): Promise<string> {
-    const changed = JSON.parse(await this.askCaptions(method, language, file)) as Lecture;
+    const { client } = this.page;
+    const changed = await client.change(method, this.lecture.id, "/captions", { language }, file);
     this.takeChanged(changed);
     return changed.findings?.length ? `${WORDS.saved} ${WORDS.findings.captions}` : WORDS.saved;
   }
@@ -192,7 +184,8 @@ export class Editor {
   }
 
   private async downloadCaptions(language: string): Promise<void> {
-    const text = await this.askCaptions("GET", language);
+    const path = `studio/lectures/${this.lecture.id}/captions`;
+    const text = await this.page.client.ask("GET", path, { language });
     offerFile(`${this.lecture.title}.${language}.vtt`, "text/vtt", text);
   }
 }

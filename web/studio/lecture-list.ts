@@ -39,12 +39,12 @@ export class LectureList {
       "#others",
       other_courses,
       ({ course }) => course,
-      (row, { course, title, lectures: count }) => {
+      (row, { course, title, lectures: count, revision }) => {
         setText(part(".name", row), WORDS.otherCourse(title || course, count));
         part("button", row).onclick = () =>
           page.act(() =>
             page.client
-              .ask("POST", "studio/take-over", { from: course })
+              .ask("POST", "studio/take-over", { from: course, revision })
               .then(() => WORDS.takenOver),
           );
       },

@@ -28,7 +28,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copies, file, cut, texts, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, courses, release, recording,
                                                 captions, chapters, sources, former_courses, edits,
                                                 edition, owner, listings, trim, original, downloads,
-                                                copies, binned)
+                                                copies, binned, revision)
 
 namespace {
 
@@ -183,6 +183,7 @@ void Lecture::follow(const Lecture& before, EditionNumber generation) {
   edition.merge(
       {.number = number, .closed = shuts_out(before, *this) ? number : 0, .recording = cut()},
       generation);
+  if (copies.file == before.copies.file) revision = number;
   edits.push_back(static_cast<std::uint32_t>(number));
   if (edits.size() > kEditsKept) edits.erase(edits.begin());
 }

@@ -99,6 +99,8 @@ struct Lecture {
   // The low bits of its latest numbers, by which a writer can tell that its edit was stored.
   std::vector<std::uint32_t> edits;
   Edition edition;  // Release 0.4.0 and those before it write none.
+  // The number of its latest edition that somebody decided on, as nobody does on new copies.
+  EditionNumber revision = 0;
 
   // A description with any of these is of format 3, which release 0.4.0 neither serves nor edits.
   std::string owner;                        // Read it through owning_course().

@@ -29,6 +29,13 @@ class UnknownOutcome : public std::runtime_error {
   UnknownOutcome(LectureId id, std::string_view problem);
 };
 
+// An edit was meant for an earlier revision, and has changed nothing.
+class Overtaken : public std::runtime_error {
+ public:
+  explicit Overtaken(LectureId id)
+      : std::runtime_error("lecture " + std::to_string(id) + " has changed meanwhile") {}
+};
+
 // A node's viewers cannot wait for a store to recover, but a command can.
 enum class User : std::uint8_t { kNode, kCommand };
 

@@ -18,7 +18,7 @@ std::vector<Lecture> take_over(const Storage& storage, const Catalogue& catalogu
   std::vector<Lecture> taken;
   for (const LectureId id : lacking_in(catalogue, course, from)) {
     taken.push_back(storage.change(id, draft, [&](Lecture& latest) {
-      if (!latest.in_course(from) || latest.in_course(course)) return;
+      if (latest.revision != catalogue.lectures.at(id)->revision) throw Overtaken(id);
       if (latest.owning_course() == from) latest.owner = course;
       latest.courses.push_back(course);
       std::erase(latest.former_courses, course);

@@ -38,6 +38,14 @@ struct Call {
       throw Refusal(403, "not_teacher", "the token is not that of a teacher of this course");
   }
 
+  // A request may wait for any time, as at a frozen studio. So it names what it means to change.
+  void require_revision(std::uint64_t present) const {
+    const std::string named = parameter("revision");
+    if (named.empty()) throw Refusal(428, "invalid", "name the revision that this changes");
+    if (named != std::to_string(present))
+      throw Refusal(409, "conflict", "it has changed since that revision");
+  }
+
   std::string whole_body(std::size_t most) const {
     std::string bytes = body.length() > most ? "" : body.read(most + 1);
     if (body.length() > most || bytes.size() > most) {

@@ -5,13 +5,25 @@
 #include "adapters/media/take_over.h"
 #include "app/studio/lecture_edit.h"
 #include "app/studio/upload_routes.h"
+#include "protocol/routing/hashing.h"
 
 namespace convoy::studio {
+namespace {
 
 using nlohmann::json;
 
+// It changes with any of them, and with which they are.
+std::uint64_t revision_of(const std::vector<LectureId>& ids, const media::Catalogue& catalogue) {
+  std::uint64_t sum = 0;
+  for (const LectureId id : ids) sum = mix(mix(sum, id), catalogue.lectures.at(id)->revision);
+  return sum;
+}
+
+}  // namespace
+
 json describe_to_teacher(const media::Lecture& lecture, const std::string& course) {
   json description = describe(lecture, {course});
+  description["revision"] = std::to_string(lecture.revision);
   description["untrimmed_frames"] = lecture.recording.frames;
   description["undo_until"] =
       lecture.binned == 0 ? json() : json(media::time_text(lecture.binned + kSecondsToUndo));
@@ -47,9 +59,12 @@ json CourseRoutes::overview(const Call& call, const std::string& course) const {
   }
   std::vector<json> others;
   for (const auto& [other, title] : visits.courses_of(call.grant)) {
-    if (const std::size_t count = lacking_in(*catalogue, course, other).size()) {
-      others.push_back({{"course", other}, {"title", title}, {"lectures", count}});
-    }
+    const std::vector<LectureId> lacking = lacking_in(*catalogue, course, other);
+    if (lacking.empty()) continue;
+    others.push_back({{"course", other},
+                      {"title", title},
+                      {"lectures", lacking.size()},
+                      {"revision", std::to_string(revision_of(lacking, *catalogue))}});
   }
   return {{"lectures", lectures},
           {"removed", removed},
@@ -63,7 +78,9 @@ json CourseRoutes::take_over(const Call& call, const std::string& course) const 
     throw Refusal(403, "not_visited", "first open the other course's studio, as its teacher");
   }
   const std::string title = media::as_title(call.parameter("course_title"));
-  return {{"lectures", media::take_over(storage, *shelves.look(), course, from, title).size()}};
+  const auto catalogue = shelves.look();
+  call.require_revision(revision_of(lacking_in(*catalogue, course, from), *catalogue));
+  return {{"lectures", media::take_over(storage, *catalogue, course, from, title).size()}};
 }
 
 }  // namespace convoy::studio

@@ -1,7 +1,5 @@
 #include "app/studio/http_server.h"
 
-#include <poll.h>
-
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -61,11 +59,6 @@ class Stream {
       tls_ ? asio::async_write(*tls_, bytes, done) : asio::async_write(socket_, bytes, done);
     });
     return !error;
-  }
-
-  bool closed_by_peer() {
-    pollfd watched{.fd = socket_.native_handle(), .events = POLLRDHUP};
-    return ::poll(&watched, 1, 0) > 0;
   }
 
  private:
@@ -134,7 +127,6 @@ class Exchange final : public Body {
   }
 
   bool done() const override { return parser_.is_done(); }
-  bool abandoned() const override { return stream_.closed_by_peer(); }
 
   // False if the connection is over.
   bool answer(const net::HttpResponse& response) {

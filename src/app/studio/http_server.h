@@ -17,8 +17,6 @@ class Body {
   virtual std::string read(std::size_t most) = 0;
   // All of it has been read.
   virtual bool done() const = 0;
-  // The client has closed its side of the connection.
-  virtual bool abandoned() const = 0;
 };
 
 // HTTP for bodies of any length and handlers that block, with a thread for each connection. Pages

@@ -35,14 +35,12 @@ std::string key_picture(const Storage& storage, const media::Lecture& lecture) {
   return std::string(payload.substr(sound_bytes));
 }
 
-// A teacher who gave up on this studio may since have made a later edit at another. Asking after
-// each reading of the lecture leaves no gap, as an edit after that fails the conditional write.
+// Any edit that comes after the check fails the conditional write, and it is then made again.
 media::Lecture change_for(const Call& call, const Storage& storage, LectureId id,
                           const Storage::Draft& draft, const Storage::Edit& edit) {
   return storage.change(id, draft, [&](media::Lecture& latest) {
-    if (call.body.abandoned())
-      throw Refusal(400, "invalid", "the connection closed before the change was made");
-    edit(latest);
+    edit(latest);  // First, as it judges the caller's right.
+    call.require_revision(latest.revision);
   });
 }
 
@@ -57,6 +55,10 @@ net::HttpResponse LectureRoutes::serve(const Call& call, const std::string& cour
   const Lecture old = storage_.describe(*id);
   if (method != "GET") require_disk_room(storage_.local_folder(), kBytesForAnEdit);
   if (part.empty() && method == "PATCH") return edit(call, course, old);
+  if (part.empty() && method == "GET") {
+    if (old.owning_course() != course) require_listed(old, course);
+    return json_response(describe_to_teacher(old, course));
+  }
   if ((part == "/figures" || part == "/figures.csv") && method == "GET") {
     require_listed(old, course);
     const json table = figure_table(archive_.figures_of(*id), old, course);

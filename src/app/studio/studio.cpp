@@ -62,6 +62,8 @@ net::HttpResponse Studio::answer(const net::HttpRequest& request, Body& body) tr
   return route({request, body, *grant});
 } catch (const Refusal& refusal) {
   return refuse(refusal);
+} catch (const media::Overtaken& error) {
+  return refuse({409, "conflict", error.what()});
 } catch (const media::NoSuchLecture&) {
   return refuse(no_such_lecture());
 } catch (const std::exception& error) {
