@@ -79,6 +79,23 @@ bool is_erased(const Row& row, const std::map<std::uint64_t, std::int64_t>& eras
   return found != erasures.end() && began(row) <= found->second + 1;
 }
 
+// An edge's batch does not say when a student watched. So one who was erased does not count towards
+// a span's five for as long as the erasure is noted.
+bool forget_erased(viewings::Figures& figures, LectureId lecture,
+                   const std::map<std::uint64_t, std::int64_t>& erasures) {
+  std::set<std::uint32_t> marks;
+  for (const auto& [student, time] : erasures) marks.insert(viewings::mark_of(student, lecture));
+  return forget_students(figures, marks);
+}
+
+bool forget_erased(viewings::LectureFigures& kept, LectureId lecture,
+                   const std::map<std::uint64_t, std::int64_t>& erasures) {
+  bool changed = false;
+  for (auto& [course, figures] : *kept.mutable_courses())
+    changed = forget_erased(figures, lecture, erasures) || changed;
+  return changed;
+}
+
 struct Part {
   std::uint64_t sender;
   std::uint64_t sequence;
@@ -133,20 +150,25 @@ bool ViewingArchive::file_batches(std::int64_t now, const std::stop_token& stop)
     }
   }
   if (keys.empty()) return false;
-  file_rows(rows);
+  const Erasures known = erasures();
+  file_rows(rows, known);
   for (const auto& lecture : lectures) {
     if (stop.stop_requested()) return false;
-    change<viewings::LectureFigures>(
-        objects_, kFigures + std::to_string(lecture.first),
-        [&](auto& kept) { return add_new(kept, lecture.second, now); });
+    change<viewings::LectureFigures>(objects_, kFigures + std::to_string(lecture.first),
+                                     [&](auto& kept) {
+                                       const bool added = add_new(kept, lecture.second, now);
+                                       return forget_erased(kept, lecture.first, known) || added;
+                                     });
+  }
+  for (const auto& [student, time] : erasures()) {
+    if (!known.contains(student) || known.at(student) != time) scrub(student, time);
   }
   for (const std::string& key : keys) objects_.remove(key);
   return bytes >= kMostBytesAtOnce;
 }
 
-void ViewingArchive::file_rows(
-    const std::map<std::string, std::vector<std::string>>& by_key) const {
-  const Erasures known = erasures();
+void ViewingArchive::file_rows(const std::map<std::string, std::vector<std::string>>& by_key,
+                               const Erasures& known) const {
   for (const auto& more : by_key) {
     change<Batch>(objects_, more.first, [&](Batch& kept) {
       std::vector<Row> rows;
@@ -158,9 +180,6 @@ void ViewingArchive::file_rows(
       for (Row& row : rows) *kept.add_rows() = std::move(row);
       return true;
     });
-  }
-  for (const auto& [student, time] : erasures()) {
-    if (!known.contains(student) || known.at(student) != time) scrub(student, time);
   }
 }
 
@@ -231,7 +250,16 @@ void ViewingArchive::scrub(std::uint64_t student, std::int64_t time) const {
       const int before = rows.size();
       const auto goes = [&](const Row& row) { return is_erased(row, erased); };
       rows.erase(std::remove_if(rows.begin(), rows.end(), goes), rows.end());
-      return rows.size() != before;
+      bool changed = rows.size() != before;
+      for (viewings::Figures& figures : *kept.mutable_figures())
+        changed = forget_erased(figures, figures.lecture(), erased) || changed;
+      return changed;
+    });
+  });
+  const std::vector<std::string> lectures = objects_.names(kFigures);
+  media::in_parallel(lectures.size(), [&](std::size_t at) {
+    change<viewings::LectureFigures>(objects_, kFigures + lectures[at], [&](auto& kept) {
+      return forget_erased(kept, leading_number<LectureId>(lectures[at]), erased);
     });
   });
 }

@@ -26,7 +26,8 @@ class ViewingArchive {
   // As far as the batches are filed.
   viewings::LectureFigures figures_of(LectureId lecture) const;
   std::vector<viewings::Row> rows_of(std::uint64_t student, std::int64_t now) const;
-  // Also the rows that edges send later about connections from before now.
+  // Their rows, and their marks in every lecture's figures. Also what edges send later about
+  // connections from before now.
   void erase(std::uint64_t student, std::int64_t now) const;
 
  private:
@@ -35,7 +36,8 @@ class ViewingArchive {
 
   Erasures erasures() const;
   bool is_expired(std::int64_t time, std::int64_t now) const;
-  void file_rows(const std::map<std::string, std::vector<std::string>>& by_key) const;
+  void file_rows(const std::map<std::string, std::vector<std::string>>& by_key,
+                 const Erasures& known) const;
   void scrub(std::uint64_t student, std::int64_t time) const;
 
   const uploads::Objects& objects_;

@@ -1,1 +1,1 @@
-convoy_library(viewings convoy_core)
+convoy_library(viewings convoy_core convoy_routing)

@@ -1,5 +1,7 @@
 #include "protocol/viewings/figures.h"
 
+#include "protocol/routing/hashing.h"
+
 namespace convoy::viewings {
 namespace {
 
@@ -9,6 +11,8 @@ void stop_counting_students(Span& span) {
 }
 
 }  // namespace
+
+std::uint16_t mark_of(std::uint64_t student, LectureId lecture) { return mix(student, lecture); }
 
 void count_student(Span& span, std::uint16_t mark) {
   if (span.enough_students() || std::ranges::count(span.students(), mark) != 0) return;
@@ -25,6 +29,18 @@ void add(Figures& sum, const Figures& more) {
     if (span.enough_students()) stop_counting_students(total);
     for (const std::uint32_t mark : span.students()) count_student(total, mark);
   }
+}
+
+bool forget_students(Figures& figures, const std::set<std::uint32_t>& marks) {
+  bool found = false;
+  for (auto& [index, span] : *figures.mutable_spans()) {
+    auto& students = *span.mutable_students();
+    const auto gone = std::remove_if(students.begin(), students.end(),
+                                     [&](std::uint32_t mark) { return marks.contains(mark); });
+    found = found || gone != students.end();
+    students.erase(gone, students.end());
+  }
+  return found;
 }
 
 }  // namespace convoy::viewings

@@ -1,7 +1,5 @@
 #include "roles/edge/viewing_log.h"
 
-#include "protocol/routing/hashing.h"
-
 namespace convoy {
 namespace {
 
@@ -100,7 +98,8 @@ void ViewingLog::on_seen(Time now, const Viewer& viewer, const wire::Seen& seen)
   Connection* connection = touch(now, viewer);
   if (connection == nullptr) return;
   viewings::Figures* figures = figures_for(viewer);
-  const std::uint16_t student = mix(viewer.grant.proof.student, viewer.group->lecture);
+  const std::uint16_t student =
+      viewings::mark_of(viewer.grant.proof.student, viewer.group->lecture);
   // A player is believed only as far as it has had time to show the frames.
   const std::uint64_t possible =
       frames_in(now - connection->began + kLongestUnreported, kSpeeds.back() * 21 / 20);

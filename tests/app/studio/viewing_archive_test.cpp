@@ -64,7 +64,7 @@ class ViewingArchiveTest : public media::ScratchTest {
     figures.set_course(course);
     (*figures.mutable_spans())[0].set_frames(125);
     (*figures.mutable_spans())[0].set_leavers(1);
-    count_student((*figures.mutable_spans())[0], student);
+    count_student((*figures.mutable_spans())[0], viewings::mark_of(student, kLecture));
     return made;
   }
 
@@ -72,6 +72,12 @@ class ViewingArchiveTest : public media::ScratchTest {
     archive.file_batches(kNow);
     return figure_table(archive.figures_of(kLecture),
                         {.courses = {"17", "18"}, .recording = {.frames = 130}}, course);
+  }
+
+  // Of the first five seconds.
+  std::vector<std::uint32_t> marks() const {
+    auto students = archive.figures_of(kLecture).courses().at("17").spans().at(0).students();
+    return {students.begin(), students.end()};
   }
 
   bool any_file_holds(const std::string& text) const {
@@ -161,6 +167,7 @@ TEST_F(ViewingArchiveTest, AnErasureCoversWhatIsFiledWaitingOrStillAtAnEdge) {
     EXPECT_FALSE(any_file_holds("edge of 1"));
   };
   archive.file_batches(kNow);
+  EXPECT_THAT(marks(), SizeIs(1));
   archive.receive(batch(1));
   EXPECT_THAT(archive.rows_of(1, kNow), IsEmpty());
   archive.file_batches(kNow);
@@ -168,6 +175,19 @@ TEST_F(ViewingArchiveTest, AnErasureCoversWhatIsFiledWaitingOrStillAtAnEdge) {
   EXPECT_THAT(archive.rows_of(65, kNow), SizeIs(1));
   archive.receive(batch(1, "17", kNow + 2));
   EXPECT_THAT(archive.rows_of(1, kNow + 2), SizeIs(1));
+}
+
+TEST_F(ViewingArchiveTest, AnErasureTakesTheStudentsMarkOutOfTheFigures) {
+  const std::vector<std::uint32_t> other{viewings::mark_of(2, kLecture)};
+  for (const int student : {1, 2}) archive.receive(batch(student));
+  archive.file_batches(kNow);
+  archive.erase(1, kNow);
+  EXPECT_EQ(marks(), other);
+  archive.receive(batch(1));
+  archive.file_batches(kNow);
+  EXPECT_EQ(marks(), other);
+  for (const int student : {3, 4, 5, 6}) archive.receive(batch(student));
+  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 7);
 }
 
 TEST_F(ViewingArchiveTest, SummariesExpireAndFiguresGoWithTheirLecture) {
