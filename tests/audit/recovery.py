@@ -88,11 +88,18 @@ class Recovery:
         place = self.place_at(stall.start + STALL)
         return place.spare if place else 0
 
+    def was_held(self, stall: Stall) -> bool:
+        """With video to show, and only from the viewer's own seek to its refusal."""
+        place = self.place_at(stall.start + STALL)
+        sought = self.between(stall.start, stall.start + STALL, "seek")
+        refused = self.between(stall.end - STALL, stall.end, "refused")
+        return bool(sought and refused and place and place.spare > REACH)
+
     def unsaved_place(self, hit: Hit, lost: float | None, stall: Stall | None) -> str | None:
         flowing = next((t for run in self.socket for t in run.times if t >= hit.socket), math.inf)
         actions = self.between(hit.since, flowing, *ACTIONS)
         noticed = self.place_at(hit.since if lost is None else lost)
-        if stall and stall.frame is not None and not stall.is_hiccup(lost):
+        if stall and stall.frame is not None and not (stall.is_hiccup(lost) or self.was_held(stall)):
             # Whoever had video to show stands somewhere new when it runs out, and saves again.
             moved_on = actions or (noticed and noticed.spare > REACH) or not hit.recovered
             acknowledged = self.acknowledged(stall.end if moved_on else min(flowing, stall.end))

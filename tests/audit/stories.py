@@ -144,6 +144,18 @@ def refused_with_video(took: float = 0.05) -> Record:
     )
 
 
+def held_by_a_seek(took: float = 0.3) -> Record:
+    """Holds 5 s of video, and waits for a seek's refusal as the feed fails."""
+    return added(
+        without(without(without(buffered(), "", 15.4), "save", 15), "shown", 15.02),
+        *[event(15.03, "seek", 5000), event(15.23, "refused", "no_slot", 1_000_000)],
+        *save(15.1, 351, took),
+        event(15.5, "served_by", "edge", "stream-2"),
+        *without(show(15.24, 31, 351), "save", 15, 16),
+        *receive(15.5, 31, 475, stream=2),
+    )
+
+
 def stalling(until: float) -> Record:
     """Holds 0.4 s of video when the feed fails, halts it, and stalls until a new one flows."""
     return in_order(

@@ -43,6 +43,10 @@ FROZEN_WITH_VIDEO = added(
     without(without(s.refused_with_video(), "shown", 15.25), "save", 15.25),
     *[*s.save(15.3, 356), *s.show(17, 31, 356)],
 )
+HELD_WITH_NO_VIDEO = added(
+    without(honest(), "saved", 15.1, 15.4),
+    *[event(15.02, "seek", 5000), event(15.49, "refused", "no_slot", 1_000_000)],
+)
 AFTER_ANOTHER_LECTURE = added(
     delayed(without(s.rewinding(), "saved", 0, 15), "", 0, 99, 0.3),
     *[event(0, "play", 8, 400, 100), event(0.1, "stop"), *s.save(0.1, 400)],
@@ -68,6 +72,7 @@ HONEST: dict[str, tuple[Record, History]] = {
     "a rewind to the start": (UNSAVED, replace(NO_QUORUM, without_quorum=[(-1, 16)])),
     "a buffer that lasts": (s.buffered(), HISTORY),
     "a refused seek with video": (s.refused_with_video(), HISTORY),
+    "a screen that a refused seek held": (s.held_by_a_seek(), HISTORY),
     "a stall after a halt": (s.stalling(17), HISTORY),
     "a handover in flight": (HANDED_OVER, DEAF_EDGE),
     "a seek while paused": (s.seeking_while_paused(), CALM),
@@ -135,6 +140,8 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (without(without(honest(), "feed_lost", 0), "save", 15, 15.3), HISTORY, "went on from 475"),
     (without(honest(), "saved", 15, 15.6), NO_QUORUM, "went on from 475"),
     (s.refused_with_video(0.6), HISTORY, "frames flowed at 353, acknowledged 351"),
+    (s.held_by_a_seek(0.6), HISTORY, "frames flowed at 351"),
+    (HELD_WITH_NO_VIDEO, HISTORY, "went on from 475"),
     (FROZEN_WITH_VIDEO, HISTORY, "stalled with 4.76 s of video"),
     (s.rewinding(), HISTORY, "order: rewound although the store had a quorum"),
     (s.rewinding(), replace(NO_QUORUM, faults=[]), "order: rewound although no failure"),
