@@ -9,8 +9,6 @@ namespace {
 
 constexpr Duration kRound = 100ms;
 constexpr std::uint64_t kRoundsPerSecond = 1s / kRound;
-// The protocol's, for an edge that owes an answer or frames.
-constexpr Duration kLongestSilence = 400ms;
 constexpr Duration kBeatWhenIdle = 4500ms;
 // Servers are given up a fixed time after their last delivery, and a viewer may have been heard up
 // to a beat after that.
@@ -24,7 +22,7 @@ constexpr std::ptrdiff_t kViewersForeseen = 8;
 bool needs_beat(Time now, const Viewer& viewer) {
   if (!viewer.fed() && !viewer.request && !viewer.rider)
     return now - viewer.last_sent >= kBeatWhenIdle;
-  const Time limit = viewer.last_sent + kLongestSilence;
+  const Time limit = viewer.last_sent + edge_rules::kLongestSilence;
   if (now + kRound < limit) return false;
   // A stream that goes by multicast needs beats, as only their acknowledgements show that the
   // viewer is in reach.

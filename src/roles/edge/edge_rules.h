@@ -15,6 +15,9 @@ inline constexpr Duration kLookEvery = 1s;
 // A viewer can go back to the stream that they left this long ago. A brake can spread that much.
 inline constexpr Duration kWayBack = 500ms;
 
+// The protocol's, for an edge that owes an answer or frames.
+inline constexpr Duration kLongestSilence = 400ms;
+
 // Time for a distant player to connect, be admitted and tell the old edge.
 inline constexpr Duration kHandoverNotice = 1500ms;
 

@@ -49,6 +49,7 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 
 void PositionWriter::save(Time now, const wire::Save& save) {
   if (!waiting_ || save.sequence >= waiting_->sequence) waiting_ = save;
+  if (!busy_) answer_by_ = now + promise::kLongestSave - promise::kCoveredDelay;
   // A viewing's first may need a ticket, which must come before a pause does.
   if (save.awaited || save.interrupted || in_haste_ || began_at_) hurry();
   if (!busy_) begin_next(now);
@@ -56,6 +57,7 @@ void PositionWriter::save(Time now, const wire::Save& save) {
 
 void PositionWriter::hurry() {
   if (busy_ && !hurried_) store_.hurry();
+  answer_by_ = Time::min();
   hurried_ = hurried_ || busy_ || waiting_;
 }
 

@@ -25,6 +25,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   std::uint64_t viewing() const { return viewing_; }
   bool owes_answer() const { return busy_; }
+  // The answer to the save in hand may be kept back until then.
+  Time answer_by() const { return answer_by_; }
   // As the store said of the save in hand.
   bool held_up() const { return held_up_; }
 
@@ -72,6 +74,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   wire::Save in_hand_;
   std::optional<wire::Save> waiting_;
+  Time answer_by_ = Time::min();
   bool busy_ = false;
   bool held_up_ = false;
   bool hurried_ = false;   // Until it has no save left.

@@ -3,12 +3,6 @@
 #include "roles/edge/recovery.h"
 
 namespace convoy {
-namespace {
-
-// Gathering and a healthy store take this long. A slower answer does not wait for frames as well.
-constexpr Duration kUsualSave = 300ms;
-
-}  // namespace
 
 using wire::PlayReason;
 using wire::RefusalReason;
@@ -57,8 +51,6 @@ void Saving::save(Time now, Viewer& viewer, const wire::Save& save) {
   wire::Save within = save;
   // The lecture's end is no bound, as a trim can be undone.
   within.position = std::min(save.position, kNoPosition - 1);
-  viewer.routine_save = save.awaited || save.interrupted || save.claim ? 0 : save.sequence;
-  viewer.save_arrived = now;
   Recovery::on_save(now, viewer, within);
   viewer.writer->save(now, within);
 }
@@ -82,9 +74,9 @@ void Saving::on_save_answered(Time now, LinkId link, std::uint64_t viewing,
     return sender_.tell(now, *viewer, viewer->writer->ticket_to_repeat());
   if (saved != nullptr) viewer->acknowledged = saved->position;
   Recovery::on_save_answered(now, *viewer, answer);
-  const bool routine = saved != nullptr && saved->sequence == viewer->routine_save &&
-                       now <= viewer->save_arrived + kUsualSave;
-  routine ? sender_.tell_with_next(now, *viewer, answer) : sender_.tell(now, *viewer, answer);
+  const bool can_wait = saved != nullptr && viewer->last_sent + edge_rules::kLongestSilence <=
+                                                viewer->writer->answer_by();
+  can_wait ? sender_.tell_with_next(now, *viewer, answer) : sender_.tell(now, *viewer, answer);
 }
 
 }  // namespace convoy

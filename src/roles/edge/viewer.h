@@ -254,8 +254,6 @@ struct Viewer {
   // Where the viewer may go back to. Until this viewing has an acknowledgement, only frame 0 is
   // sure to be no later than the student's last.
   Frame acknowledged = 0;
-  std::uint64_t routine_save = 0;  // The sequence of the latest, unless somebody waits for it.
-  Time save_arrived;
 
   State state() const {
     if (seat.stream_ != nullptr) return seat.waits_for_ ? State::kWaiter : State::kMember;
