@@ -112,6 +112,23 @@ TEST(KnownBug, APlayGetsNoAnswerInTimeWhileTheOnlyListedEdgeIsDeaf) {
                           "start at");
 }
 
+TEST(KnownBug, AStartIsLateWhileTheFirstSixEdgesOfItsRouteAreFrozen) {
+  Simulation simulation(kSeed, {.edges = 18, .tls = true});
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed);
+  builder.add_cohort(1, 5100ms, 0, 0);
+  const std::size_t audience = simulation.add({builder.build(), 10s});
+  simulation.run_until(5s);
+  const std::vector<Address> named =
+      simulation.page().route(simulation.world().now(), {}, "s0", 0).named_edges(6);
+  for (EdgeNode& edge : cluster.edges) {
+    if (std::ranges::count(named, edge.name()) != 0) cluster.freeze(edge);
+  }
+  simulation.run_until(9s);
+  const auto late = simulation.verdict(audience).violations[check::Promise::kStart];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
+}
+
 // Two edges go deaf, and the last replica of the shard dies while their viewers move. If another
 // replica returns just after, the two have never served together.
 std::vector<std::string> broken_as_the_last_replica_dies(bool another_returns) {

@@ -251,6 +251,14 @@ TEST(KnownBug, ALinkThatIsSlowerThanStatedCostsEarlierViewersTheRate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early.violations[check::Promise::kRate], 0), "kRate");
 }
 
+// Their first frames wait in the queue by which the edge finds out.
+TEST(KnownBug, NewcomersStartLateOnALinkThatIsSlowerThanStated) {
+  Crowded crowded(kOverstatedEdgeLink, 1, 30);
+  crowded.simulation.finish();
+  const auto late = crowded.simulation.verdict(crowded.late).violations[check::Promise::kStart];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
+}
+
 // Saves wait behind seconds of frames, which is no outage of the store.
 TEST(Shortage, NobodyGoesBackHoweverDeepAnEdgesBacklog) {
   Crowded rushed(kOverstatedEdgeLink, kNodes, 30);

@@ -1,6 +1,7 @@
 #include "app/studio/viewing_archive.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "adapters/media/scratch.h"
 #include "app/studio/figure_table.h"
@@ -211,6 +212,17 @@ TEST_F(ViewingArchiveTest, ADamagedBatchHoldsUpNoOther) {
   archive.file_batches(kNow);
   EXPECT_THAT(objects.names("viewings/new/"), IsEmpty());
   EXPECT_THAT(archive.rows_of(1, kNow), SizeIs(1));
+}
+
+using KnownBug = ViewingArchiveTest;
+
+TEST_F(KnownBug, TwoReadingsOfTheFiguresDifferByOneStudent) {
+  const auto watched = [&] { return table("17").at("spans").at(0).at("watched").get<double>(); };
+  for (const int student : {1, 2, 3, 4, 5}) archive.receive(batch(student));
+  const double before = watched();
+  archive.receive(batch(6));
+  const double difference = watched() - before;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(difference, 1), "difference");
 }
 
 }  // namespace
