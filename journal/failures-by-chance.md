@@ -82,4 +82,4 @@ Only 26 of its 43 scenarios ran, on several builds, mostly at `--scale 0.4` with
 
 On cores of their own, at 0bc269c0 with seed 77121, `edge`, `compound` and `tls` were kept. `restless` reported one resume violation.
 That viewer sought while their edge was frozen, was refused after 159 ms, and played on from 3 s of buffer. Their place was acknowledged 206 ms before frames flowed again.
-So we read it as the judge taking the seek's wait for a stall. The judge is unchanged. `letting-go` [later failed in another way](bugs/halved-link-strands-viewers.md).
+The judge took the seek's wait for a stall, although the record shows 76 frames in hand. It now tells the two apart, and still wants the place acknowledged before frames flow. `letting-go` [later failed in another way](bugs/halved-link-strands-viewers.md).

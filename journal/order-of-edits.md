@@ -82,6 +82,22 @@ A server also looked a lecture up twice, to check its recording and to open it, 
 
 Left: the command waits for edges only. A stream server that hears no director and cannot read the change goes on with the streams that it has.
 
+## An edit that was held up
+
+A teacher gives up on a frozen studio, edits at another, and edits again. The first studio then wakes and makes its edit, which may open a lecture that was closed.
+
+| Design | Verdict |
+|---|---|
+| Drop an edit whose connection has closed | The first version. A close can be lost or held up too, and a take-over never looked |
+| The request names a hash of the fields that it saw | Releasing and hiding again gives the same hash |
+| It names the edition | A studio's new copies are an edition too, so a teacher who allowed downloads and then trimmed would lose to them by chance |
+| **It names the *revision*: the last edition that did not only bring copies** | One comparison, inside the conditional write. A take-over names a hash of its lectures' revisions, and each write checks its own |
+
+The page reads the revision at the press, and not when it drew the form. So a colleague's earlier edit is no conflict, and every try at another studio names the same one.
+If an answer was lost, the second try is told that the lecture has changed, which is true.
+
+Left: 0.4.0's command drops the revision, so two of its edits look alike. And tus gives the deletion of an upload no way to name one.
+
 ## Conditions
 
 0.4.0 tried `If-None-Match` when it added a lecture, and never tried `If-Match`. A command now tries both, and `If-Match` on a missing key, before its first conditional write: seven requests.
