@@ -272,9 +272,11 @@ class InAFolder(unittest.TestCase):
             self.assertEqual(self.create(3, token).status, status)
         expect(404, other, "other", owners + members)
         expect(403, other, "other", [("POST", f"/v1/studio/take-over?from={self.course}&", None)])
+        self.assertEqual(self.overview(), before)
         self.cluster.run("lectures", "edit", lecture, "--add-course", "other")
         expect(403, other, "other", owners)
         expect(200, other, "other", members)
+        before["lectures"][0]["revision"] = mock.ANY
         self.assertEqual(self.overview(), before)
 
     def test_a_spent_link_and_a_teacher_who_was_signed_out_are_refused(self):
