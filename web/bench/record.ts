@@ -13,6 +13,7 @@ export interface Summary {
   freezes: [number, number][];
   kbitMs: number;
   steeredMs: number;
+  sharedMs: number;
   /** Null for one that never finished. */
   starts: (number | null)[];
   seeks: (number | null)[];
@@ -30,7 +31,7 @@ const NEAR_FRAMES = 25;
 export function summarise(recording: Recording, exact: boolean): Summary {
   const { actions, pictures, endedAt, connections } = recording;
   const summary: Summary = {
-    ...{ playedMs: 0, frozenMs: 0, kbitMs: 0, steeredMs: 0, skips: 0, connections },
+    ...{ playedMs: 0, frozenMs: 0, kbitMs: 0, steeredMs: 0, sharedMs: 0, skips: 0, connections },
     ...{ freezes: [], starts: [], seeks: [], faults: [] },
   };
   const jumps = actions.filter(({ kind }) => kind !== "fault");
@@ -47,6 +48,7 @@ export function summarise(recording: Recording, exact: boolean): Summary {
       summary.playedMs += gap;
       summary.kbitMs += picture.kbit_s * gap;
       if (picture.steered) summary.steeredMs += gap;
+      if (picture.shared) summary.sharedMs += gap;
       if (exact && picture.frame !== (run[place - 1]?.frame ?? frame - 1) + 1) summary.skips++;
       if (gap <= FREEZE_MS) return;
       summary.frozenMs += gap;

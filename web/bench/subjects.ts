@@ -68,10 +68,10 @@ export async function convoyInChromium(origin: string, token: string): Promise<S
       element.setAttribute("lecture", id!);
       element.token = jwt!;
       element.addEventListener("frame", (event) => {
-        const { rendition, steered } = element.diagnostics!;
+        const { rendition, steered, shared } = element.diagnostics!;
         const shown = element.session!.lecture.renditions!.find(({ id }) => id === rendition);
         const frame = (event as CustomEvent<number>).detail;
-        pictures.push({ at: performance.now(), frame, kbit_s: shown?.mean_kbit_s ?? 0, steered });
+        pictures.push({ at: performance.now(), frame, kbit_s: shown?.mean_kbit_s ?? 0, steered, shared });
       });
       document.body.replaceChildren(element);
       await new Promise((resolve) => element.addEventListener("ready", resolve));
@@ -101,7 +101,8 @@ export async function convoyInNode(server: string, token: string): Promise<Subje
       const { lecture, viewing } = session as { lecture: Lecture; viewing: Viewing };
       const { mean_kbit_s } = lecture.renditions!.find(({ id }) => id === renditionOf(payload))!;
       const steered = viewing.playhead.steered;
-      seen.push({ at: performance.now(), frame, kbit_s: mean_kbit_s, steered });
+      const shared = viewing.feed.flowing && viewing.feed.reception.shared;
+      seen.push({ at: performance.now(), frame, kbit_s: mean_kbit_s, steered, shared });
     },
   });
   const session = student.show(await student.load(LECTURE));

@@ -90,6 +90,7 @@ function row(results: Result[]): string {
     describeWaits(seeks),
     `${all.filter((wait) => wait !== null && wait <= 500).length} of ${all.length}`,
     `${((100 * sum(({ steeredMs }) => steeredMs)) / played).toFixed(0)}%`,
+    `${((100 * sum(({ sharedMs }) => sharedMs)) / played).toFixed(0)}%`,
     sum(({ skips }) => skips),
     sum(({ connections }) => connections),
   ];
@@ -111,7 +112,7 @@ const lines = (await readFile(resultsFile, "utf8")).trim().split("\n");
 const results = lines.map((line) => JSON.parse(line) as Result);
 console.log(
   "| Link | Player | Minutes | Frozen | kbit/s | Start: median, most | Seek: median, most | " +
-    `Within 500 ms | Steered | Skips | WebSockets |\n${"|---".repeat(11)}|`,
+    `Within 500 ms | Steered | Shared | Skips | WebSockets |\n${"|---".repeat(12)}|`,
 );
 for (const profile of list(values.profiles)) {
   for (const player of ["convoy", "node", "hls"]) {
