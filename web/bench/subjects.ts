@@ -71,7 +71,13 @@ export async function convoyInChromium(origin: string, token: string): Promise<S
         const { rendition, steered, shared } = element.diagnostics!;
         const shown = element.session!.lecture.renditions!.find(({ id }) => id === rendition);
         const frame = (event as CustomEvent<number>).detail;
-        pictures.push({ at: performance.now(), frame, kbit_s: shown?.mean_kbit_s ?? 0, steered, shared });
+        pictures.push({
+          at: performance.now(),
+          frame,
+          kbit_s: shown?.mean_kbit_s ?? 0,
+          steered,
+          shared,
+        });
       });
       document.body.replaceChildren(element);
       await new Promise((resolve) => element.addEventListener("ready", resolve));

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { after, before, test } from "node:test";
+import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Frame } from "playwright-core";
 import { BARS, Cluster } from "./cluster.js";
@@ -54,7 +54,7 @@ let browsers: Record<string, Browser>;
 const site = createServer(({ url }, response) => {
   response.setHeader("Content-Type", "text/html");
   response.end(`<!doctype html><body style="margin:0"><iframe style="border:0" width=1100 height=400
-    allow=autoplay src="${decodeURIComponent(url!.slice(2))}"></iframe>`);
+    allow="autoplay; fullscreen" src="${decodeURIComponent(url!.slice(2))}"></iframe>`);
 });
 
 before(async () => {
@@ -104,16 +104,22 @@ async function inWebKit(url: string, { width, framed }: Screen): Promise<Hands> 
       return act("key", ...each("keyDown"), ...each("keyUp").reverse());
     },
     point: (x, y) => act("pointer", { type: "pointerMove", x, y }),
-    close: () => post("/url", { url: "about:blank" }),
+    async close() {
+      // WebKit keeps its profile, and with it the quality that was chosen.
+      await post("/execute/sync", {
+        script: `localStorage.removeItem("convoy.player.v1")`,
+        args: [],
+      });
+      await post("/url", { url: "about:blank" });
+    },
   };
 }
 
-async function tour(hands: Hands, screen: Screen): Promise<void> {
-  const part = (selector: string): string => `player.shadowRoot.querySelector("${selector}")`;
-  const until = async (
-    holds: string,
-    step: () => Promise<unknown> = () => sleep(50),
-  ): Promise<void> => {
+const part = (selector: string): string => `player.shadowRoot.querySelector("${selector}")`;
+const NAME_THE_PLAYER = `void Object.defineProperty(window, "player", { get: () => document.querySelector("convoy-player") })`;
+
+function waiter(hands: Hands): (holds: string, step?: () => Promise<unknown>) => Promise<void> {
+  return async (holds, step = () => sleep(50)) => {
     for (
       const deadline = Date.now() + PATIENCE_MS;
       !(await hands.evaluate(`Boolean(${holds})`));
@@ -121,6 +127,33 @@ async function tour(hands: Hands, screen: Screen): Promise<void> {
     )
       assert(Date.now() < deadline, `never true: ${holds}`);
   };
+}
+
+async function fillAndFloat(hands: Hands): Promise<void> {
+  const until = waiter(hands);
+  await until(`document.querySelector("convoy-player")?.shadowRoot?.querySelector("#frame.ready")`);
+  await hands.evaluate(NAME_THE_PLAYER);
+  const width = await hands.evaluate("innerWidth");
+  await until("player.shadowRoot.activeElement", () => hands.press("Tab"));
+  await hands.press("k");
+  await until(`(${videoPlays.toString()})()`);
+  await hands.press("f");
+  await until(`${part("#frame:fullscreen")}?.offsetHeight === innerHeight`);
+  await hands.press("f");
+  await until(`!document.fullscreenElement && innerWidth === ${String(width)}`);
+
+  if (await hands.evaluate("document.pictureInPictureEnabled")) {
+    await hands.press("p");
+    await until("document.pictureInPictureElement === player");
+    await hands.press("p");
+    await until("!document.pictureInPictureElement");
+  } else {
+    await until(`!${part("#float")}.offsetWidth`);
+  }
+}
+
+async function tour(hands: Hands, screen: Screen): Promise<void> {
+  const until = waiter(hands);
   const tabTo = (selector: string, key = "Tab"): Promise<void> =>
     until(
       `(player?.shadowRoot.activeElement ?? document.activeElement).matches("${selector}")`,
@@ -128,11 +161,7 @@ async function tour(hands: Hands, screen: Screen): Promise<void> {
     );
 
   await until(`document.querySelector("#lectures a") && document.documentElement.lang === "es"`);
-  await hands.evaluate(
-    `void Object.defineProperty(window, "player", { get: () => document.querySelector("convoy-player") })`,
-  );
-  // WebKit keeps its profile, and with it the last tour's quality.
-  await hands.evaluate(`localStorage.removeItem("convoy.player.v1")`);
+  await hands.evaluate(NAME_THE_PLAYER);
   await tabTo("#search");
   for (const letter of "eigenvalues") await hands.press(letter);
   // The results for a part of the word are about to be replaced.
@@ -174,6 +203,14 @@ async function tour(hands: Hands, screen: Screen): Promise<void> {
   await tabTo("#television");
   await hands.press("Enter");
   await until(`/Enlace copiado|lecture.m3u8/.test(${part(".notice")}.textContent)`);
+  // WebKit would ask where to save the file, in a window that its driver cannot reach.
+  await hands.evaluate(`void (HTMLAnchorElement.prototype.click = function () {
+    fetch(this.href).then((file) => file.blob()).then(({ size }) => (window.downloaded = size)) })`);
+  await tabTo("#settings");
+  await hands.press("Enter");
+  await tabTo("#download");
+  await hands.press("Enter");
+  await until("window.downloaded > 0 && downloaded === player.session.lecture.download_bytes");
 
   await hands.evaluate("void (player.pause(), (player.currentTime = 20))");
   await until("player.diagnostics.saved === 20");
@@ -189,16 +226,21 @@ async function tour(hands: Hands, screen: Screen): Promise<void> {
   await assertAccessible(hands);
 }
 
+async function open(t: TestContext, name: string, screen: Screen, query: string): Promise<Hands> {
+  const page = `${cluster.origin}/?${query}#token=${await cluster.convoy("token", t.name)}`;
+  const { port } = site.address() as AddressInfo;
+  const url = screen.framed ? `http://127.0.0.1:${port}/?${encodeURIComponent(page)}` : page;
+  const browser = browsers[name];
+  const hands = await (browser ? inPlaywright(browser, url, screen) : inWebKit(url, screen));
+  t.after(() => hands.close());
+  return hands;
+}
+
 for (const name of ["Chromium", "Firefox", "WebKit"]) {
   for (const [where, screen] of Object.entries(SCREENS)) {
     // Playwright waits for ever on a frozen browser.
     test(`${name} ${where}`, { timeout: 3 * PATIENCE_MS }, async (t) => {
-      const page = `${cluster.origin}/?lang=es#token=${await cluster.convoy("token", t.name)}`;
-      const { port } = site.address() as AddressInfo;
-      const url = screen.framed ? `http://127.0.0.1:${port}/?${encodeURIComponent(page)}` : page;
-      const browser = browsers[name];
-      const hands = await (browser ? inPlaywright(browser, url, screen) : inWebKit(url, screen));
-      t.after(() => hands.close());
+      const hands = await open(t, name, screen, "lang=es");
       t.diagnostic(`the window is ${String(await hands.evaluate("innerWidth"))} px wide`);
       // Reading it would freeze Firefox only now and then.
       if (name === "Firefox") {
@@ -207,6 +249,13 @@ for (const name of ["Chromium", "Firefox", "WebKit"]) {
       }
       await tour(hands, screen);
       assert(!(await hands.evaluate("window.askedForLatency")));
+    });
+    test(`${name} fills the screen ${where}`, { timeout: 3 * PATIENCE_MS }, async (t) => {
+      const hands = await open(t, name, screen, `lecture=${lecture}`);
+      t.diagnostic(
+        `it can float: ${String(await hands.evaluate("document.pictureInPictureEnabled"))}`,
+      );
+      await fillAndFloat(hands);
     });
   }
 }
