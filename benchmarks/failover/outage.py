@@ -2,20 +2,24 @@
 """Kills every node under a crowd, starts them again, and prints how soon the last viewer plays.
 
 That counts from when every node is ready. The limit is 2 s, plus 1.5 times what one handshake for
-each viewer needs on these cores, which the players share with the cluster.
+each viewer needs on these cores, which the players share with the cluster. Standard error gets a
+timeline of the restart.
 """
 
 import argparse
 import json
 import os
+import sys
 from pathlib import Path
 
 from cluster import Shape
 from rig import Load, Row, own_cluster, plays, processor_seconds
+from timeline import Timeline
 
 ARRIVALS_PER_SECOND = 1000
 SETTLING_SECONDS = 6
 WATCHED_SECONDS = 20
+SHOWN_SECONDS = [-2, -1, 0, 0.5, 1, 1.5, 2, 2.5, 3, 4, 6, 9, 13]
 
 
 def in_classes(rows: list[Row], classes: int) -> list[Row]:
@@ -61,10 +65,12 @@ def main() -> None:
         cluster.reap(*cluster.nodes)
         load.wait_until(started)
         cluster.start(*cluster.nodes)
+        timeline = Timeline(cluster, load, end)
         cluster.await_ready(*cluster.nodes)
         ready = load.now()
         faults = [f"--fault={failed}:kill:{node}" for node in cluster.nodes if node != "etcd"]
         report = load.report(f"--from={end - 1}", f"--to={end}", *faults)
+        print(*timeline.lines(ready, SHOWN_SECONDS), timeline.troubles(), sep="\n", file=sys.stderr)
     cores = len(os.sched_getaffinity(0))
     figures = {
         "last_plays_after_s": round(failed + report["recovery_ms"]["max"] / 1000 - ready, 2),
