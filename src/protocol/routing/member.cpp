@@ -90,8 +90,7 @@ double Member::drain_share() const {
 }
 
 std::string Member::map_json(Time now) const {
-  if (!router_.edges().empty()) return map_to_json(router_.map(), cluster_clock(now));
-  return map_to_json({.nodes = {{config_.self.name, config_.self}}}, cluster_clock(now));
+  return map_to_json(router_.map(), cluster_clock(now));
 }
 
 std::uint64_t Member::route_revision(GroupKey group) const { return router_.route_revision(group); }
