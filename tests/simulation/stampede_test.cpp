@@ -41,6 +41,24 @@ TEST_P(OutageOfEverything, EndsWithinTwoSecondsAndOneAndAHalfTimesTheHandshakes)
 
 INSTANTIATE_TEST_SUITE_P(DirectAndProxied, OutageOfEverything, ::testing::Bool());
 
+// The first edge tells the two thirds that it cannot take to wait for up to 15 s.
+TEST(Stampede, ThoseWhomTheFirstEdgeRefusedPlaySoonAfterTheOthersAreBack) {
+  constexpr int kCrowd = 3000;
+  Shape shape{.edges = 4, .slots = 200};
+  shape.edge.capacity = kCrowd / 3;
+  Simulation simulation(kSeed, shape);
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed);
+  for (int lecture = 0; lecture < 30; ++lecture) builder.add_cohort(kCrowd / 30, 6s, lecture, 0);
+  const std::size_t audience = simulation.add({builder.build(), 30s});
+  for (int edge = 1; edge < 4; ++edge) cluster.kill(cluster.edges[edge]);
+  simulation.run_until(8s);
+  ASSERT_EQ(fed(cluster), kCrowd / 3);
+  for (EdgeNode& edge : cluster.edges) cluster.repair(edge);
+  simulation.run_until(12s);
+  EXPECT_EQ(simulation.findings(audience).screens_playing, kCrowd);
+}
+
 class AThirdOfTheEdges : public ::testing::TestWithParam<std::tuple<int, bool>> {};
 
 TEST_P(AThirdOfTheEdges, FreezeInTheOrderOfARouteAndBreakNoPromise) {

@@ -122,6 +122,7 @@ void Connections::on_close(LinkId link) {
   }
   admission_.free_place(*viewer);
   stop_waiting(*viewer);
+  waiting_list_.remove(link);
   std::erase(connections->second, viewer);
   if (connections->second.empty()) connections_by_student_.erase(connections);
   index_.erase(link);
@@ -246,6 +247,7 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
   viewer.group = request.group();
   viewer.lecture = request.lecture;
   if (request.needs_place()) admission_.hold_place(viewer, request);
+  if (play.feed) waiting_list_.remove(viewer.link);
   viewer.told.forget_server();
   viewer.told.forget_company();
   const std::uint64_t viewing = saving_.on_admitted(now, viewer, request);
@@ -286,8 +288,10 @@ void Connections::refuse(Time now, Viewer& viewer, const Denial& denial) {
   const Duration retry = random_between(random_, soonest, 3 * soonest);
   // One who is still being fed plays on, and does not ask again.
   // A server may be slow because it is overloaded, so those retries are spaced out too.
-  if ((short_of != Shortage::kNone || cause == Cause::kSlowStreamServer) && !viewer.fed())
+  if ((short_of != Shortage::kNone || cause == Cause::kSlowStreamServer) && !viewer.fed()) {
     ++waiting_[*(viewer.conduct.waiting_ = request.demand)];
+    waiting_list_.add(now, viewer);
+  }
   viewer.conduct.asks_by_ = now + retry + kNeverAdmitted;
   // A full edge still serves those who hold a place on it.
   const bool placed_elsewhere = viewer.place.has_pass() && !viewer.place.held();

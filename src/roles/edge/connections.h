@@ -9,6 +9,7 @@
 #include "roles/edge/route_notices.h"
 #include "roles/edge/saving.h"
 #include "roles/edge/shedding.h"
+#include "roles/edge/waiting_list.h"
 
 namespace convoy {
 
@@ -104,6 +105,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   Time next_standby_check_;
   Admission admission_;
   Shedding shedding_;
+  WaitingList waiting_list_{sender_};
   std::unordered_map<StudentId, std::vector<Viewer*>> connections_by_student_;
   std::map<Demand, int> waiting_;  // Connections that were refused, and may ask again.
   Time next_round_ = kNever;

@@ -118,6 +118,7 @@ void Connections::make_rounds(Time now) {
   }
   close_all(gone);
   close_silent_standbys(now);
+  waiting_list_.call_some(now, admission_.room().guard() == Shortage::kNone);
 }
 
 void Connections::close_withdrawn(Time now, const Withdrawal& withdrawal) {
