@@ -179,6 +179,7 @@ bool Admission::look(Time now) {
   const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);
   if (sent > 0 || table_.streams().empty()) carried_.late = late * kTelling > sent;
   carried_.frames = stats_.frames_sent;
+  carried_.requests = stats_.admitted + stats_.refused;
   if (victims_ * kTelling > static_cast<double>(places_taken_)) room_.expect_victims(now);
   const bool must_shed = room_.look(now, carried_);
   places_in_jam_ = room_.jammed() ? std::min(places_in_jam_, places_taken_) : SIZE_MAX;

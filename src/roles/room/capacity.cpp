@@ -68,8 +68,10 @@ void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
   // By `done`, the readings that a batch falls into would weigh most, and make work seem cheap.
   const double weight = is_own(elapsed, reading) ? reading.booked : 0;
+  const double lasting =
+      std::clamp(price_ * reading.done, reading.share - reading.passing, reading.share);
   work_.add(weight * reading.done, elapsed);
-  share_.add(weight * reading.share, elapsed);
+  share_.add(weight * lasting, elapsed);
   price_ = reading.list_price;
   if (work_.value() <= 0 || share_.value() <= 0) return;
   const double mean_price = share_.value() / work_.value();

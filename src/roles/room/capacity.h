@@ -28,6 +28,7 @@ class Capacity {
     // Work never costs more. The rest of a share that says otherwise is another program's.
     double most_price = std::numeric_limits<double>::infinity();
     double booked = done;  // What `done` would be if work came evenly.
+    double passing = 0;    // So much of the share may have gone to work that does not last.
   };
 
   // `usable` is the share of the resource that can be filled with nobody noticing.

@@ -17,6 +17,9 @@ constexpr double kUsableLink = 0.85;
 // The interface also counts other programs' bytes. The list price has the headers, so only tunnels
 // and repeats make a byte dearer. What they add beyond this is set aside like another program's.
 constexpr double kMostBytesForOne = 1.2;
+// Of a core, beyond its handshake: with its save, its stream's opening and its connection's end.
+// A node that starts under a crowd would otherwise charge all that to its first few viewers.
+constexpr double kMostForARequest = 400e-6;
 
 // Trouble closes the guard once it has outlasted the burst of one batch.
 constexpr Duration kBrief = 100ms;
@@ -66,7 +69,8 @@ bool Room::look(Time now, const Carried& carried) {
   const Duration elapsed = now - totals_->time;
   links_.look(now);
   totals_ = {now, totals_->expected + carried.flowing * to_seconds(elapsed),
-             static_cast<double>(carried.frames), links_.bytes()};
+             static_cast<double>(carried.frames), links_.bytes(),
+             static_cast<double>(carried.requests)};
   if (now - at_reading_.time >= kReadEvery) calibrate(carried.spared_processor);
 
   // A queue also holds this node's acknowledgements up. That slows its stream servers down, and the
@@ -106,6 +110,7 @@ void Room::calibrate(double spared_processor) {
   const Work booked = elapsed < kLasting
                           ? (totals_->expected - at_reading_.expected) * (1 / to_seconds(elapsed))
                           : Work{};
+  const double requests = (totals_->requests - at_reading_.requests) / to_seconds(elapsed);
   at_reading_ = *totals_;
   usage_ = gauges_ != nullptr ? gauges_->read(totals_->time) : Usage{};
   const double per_byte = share_of_a_byte(usage_);
@@ -113,7 +118,8 @@ void Room::calibrate(double spared_processor) {
   processor_.calibrate(elapsed, {.done = done.processor,
                                  .share = usage_.processor + spared_processor * per_core,
                                  .list_price = per_core,
-                                 .booked = booked.processor});
+                                 .booked = booked.processor,
+                                 .passing = requests * kMostForARequest * per_core});
   // A still slide or multicast sends fewer bytes than are booked, which makes no byte cheaper.
   link_.calibrate(elapsed, {done.bytes, usage_.bytes_per_second * per_byte, per_byte, per_byte,
                             kMostBytesForOne * per_byte, booked.bytes});

@@ -31,6 +31,7 @@ class Room {
     bool late = false;         // Much of its work leaves behind schedule.
     // What multicast saves of `flowing` for now. Any viewer may need their copy again.
     double spared_processor = 0;
+    std::uint64_t requests = 0;  // Answered so far.
   };
 
   // With no gauges, only trouble limits the node.
@@ -74,6 +75,7 @@ class Room {
     Work expected;
     double frames = 0;
     LinkWatch::Bytes bytes;
+    double requests = 0;
   };
 
   // In each second since then, by the frames that were really moved.

@@ -44,6 +44,15 @@ TEST(Capacity, IsNotClosedByABurstOnANodeThatWasAlmostIdle) {
   EXPECT_GT(room_of(capacity), 0.9 * kUsable);
 }
 
+TEST(Capacity, DoesNotChargeARushOfRequestsToAYoungNodesFirstViewers) {
+  Capacity capacity(kUsable);
+  run(capacity, 1s, 0, 0);
+  for (const double work : {0.01, 0.1, 0.2, 0.3}) {
+    capacity.calibrate(250ms, {.done = work, .share = work + 0.4, .list_price = 1, .passing = 0.5});
+    EXPECT_NEAR(room_of(capacity), kUsable, 1e-6);
+  }
+}
+
 TEST(Capacity, FollowsWhatAHeavyLoadCosts) {
   Capacity capacity(kUsable);
   run(capacity, 5min, 0.2, 0.6);
