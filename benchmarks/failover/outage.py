@@ -19,7 +19,7 @@ from timeline import Timeline
 ARRIVALS_PER_SECOND = 1000
 SETTLING_SECONDS = 6
 WATCHED_SECONDS = 20
-SHOWN_SECONDS = [-2, -1, 0, 0.5, 1, 1.5, 2, 2.5, 3, 4, 6, 9, 13]
+SHOWN_SECONDS = [-1, 0, 0.5, 1, 1.5, 2, 2.5, 3, 4, 6, 9, 13]
 
 
 def in_classes(rows: list[Row], classes: int) -> list[Row]:
@@ -38,6 +38,7 @@ def main() -> None:
     parser.add_argument("--classes", type=int, help="else nearly all have a stream each")
     parser.add_argument("--edges", type=int, default=8)
     parser.add_argument("--down", type=float, default=10, help="seconds")
+    parser.add_argument("--late", type=float, default=0, help="seconds more for all edges but one")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     viewers = options.viewers
@@ -48,7 +49,7 @@ def main() -> None:
         ramp = viewers / ARRIVALS_PER_SECOND
         failed = ramp + SETTLING_SECONDS
         started = failed + options.down
-        end = int(started + WATCHED_SECONDS)
+        end = int(started + options.late + WATCHED_SECONDS)
         rows = plays(viewers, ramp, options.seed)
         if options.classes:
             rows = in_classes(rows, options.classes)
@@ -64,13 +65,17 @@ def main() -> None:
         cluster.kill(*cluster.nodes)
         cluster.reap(*cluster.nodes)
         load.wait_until(started)
-        cluster.start(*cluster.nodes)
+        late = cluster.roles["edge"][1:]
+        cluster.start(*(node for node in cluster.nodes if node not in late))
+        load.wait_until(started + options.late)
+        cluster.start(*late)
         timeline = Timeline(cluster, load, end)
         cluster.await_ready(*cluster.nodes)
         ready = load.now()
         faults = [f"--fault={failed}:kill:{node}" for node in cluster.nodes if node != "etcd"]
         report = load.report(f"--from={end - 1}", f"--to={end}", *faults)
-        print(*timeline.lines(ready, SHOWN_SECONDS), timeline.troubles(), sep="\n", file=sys.stderr)
+        lines = timeline.lines(ready, SHOWN_SECONDS)
+        print(*lines, timeline.troubles(), sep="\n", file=sys.stderr)
     cores = len(os.sched_getaffinity(0))
     figures = {
         "last_plays_after_s": round(failed + report["recovery_ms"]["max"] / 1000 - ready, 2),

@@ -71,13 +71,14 @@ class Timeline:
         return lines
 
     def troubles(self) -> dict[str, int]:
-        """What the edges had counted by the end, and the commonest warnings of all nodes."""
+        """What the edges had counted by the end, and the commonest warnings."""
         counts: Counter[str] = Counter()
         for stats in self.samples[-1].edges:
             for name, value in stats.items():
                 if name.startswith(("refused_for", "denied", "let_go", "detached", "unsaved")):
                     parts = value if isinstance(value, dict) else {"": value}
                     counts.update({f"{name} {kind}".strip(): int(n) for kind, n in parts.items()})
-        logs = "".join(path.read_text() for path in self.cluster.folder.glob("*-*.log"))
-        warnings = Counter(re.findall(r"warn\w*\W+(.{1,40})", re.sub(r"[\d.]+", "", logs)))
+        nodes = self.cluster.roles["edge"] + self.cluster.roles["stream"]
+        logs = "".join((self.cluster.folder / f"{node}.log").read_text() for node in nodes)
+        warnings = Counter(re.findall(r"warning (\w.{1,40})", re.sub(r"[\d.]+", "", logs)))
         return dict(+counts) | dict(warnings.most_common(4))
