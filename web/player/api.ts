@@ -39,6 +39,8 @@ export function captionLanguage(lecture: Lecture, wanted?: string): string | und
 
 export interface Start {
   route: Route;
+  /** The edge is starting, so its route names no other. */
+  mapless?: boolean;
   /** The latest first. Absent if the store gave no answer. */
   places?: KeptPlace[];
   /** The edge's Unix time. */

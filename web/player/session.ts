@@ -422,8 +422,8 @@ export class Session implements Environment {
     try {
       this.api.learnEdges(this.routes.all());
       const { kept } = this.others;
-      const { route, places } = await this.api.start(this.lecture.id, this.options.speed);
-      this.routes.learn(route);
+      const { route, mapless, places } = await this.api.start(this.lecture.id, this.options.speed);
+      if (!mapless) this.routes.learn(route);
       this.tokenRefused = false;
       // The answer to a save may have overtaken it.
       if (!places || kept !== this.others.kept) return;

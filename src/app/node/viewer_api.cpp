@@ -80,6 +80,7 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
                 nlohmann::json start{{"route", nlohmann::json::parse(wire::encode(route))},
                                      {"position", nullptr},
                                      {"time", std::time(nullptr)}};
+                if (!whole) start["mapless"] = true;
                 if (const auto place = result.place()) start["position"] = *place;
                 if (result.quorum) start["places"] = describe_places(result.record);
                 reply({.body = start.dump()});
