@@ -94,7 +94,7 @@ TEST(Coincidences, AVictimWhoSpeedsUpFromTheBufferPlaysOn) {
 }
 
 // The other edge has come back with no director to list it.
-TEST(KnownBug, APlayGetsNoAnswerInTimeWhileTheOnlyListedEdgeIsDeaf) {
+TEST(Coincidences, APlayFindsAnEdgeThatIsBackUnlistedWhileTheOnlyListedOneIsDeaf) {
   Simulation simulation(kSeed, {.edges = 2});
   Cluster& cluster = simulation.cluster();
   TraceBuilder builder(kSeed);
@@ -107,9 +107,7 @@ TEST(KnownBug, APlayGetsNoAnswerInTimeWhileTheOnlyListedEdgeIsDeaf) {
   });
   simulation.at(12s, [&] { cluster.cut("*", cluster.edges[1].name(), cluster.edges[1]); });
   simulation.at(13100ms, [&] { cluster.repair(cluster.edges[1]); });
-  simulation.finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(simulation.broken_promises(audience), ::testing::IsEmpty()),
-                          "start at");
+  finish_with_no_harm_to(simulation, {audience});
 }
 
 TEST(KnownBug, AStartIsLateWhileTheFirstSixEdgesOfItsRouteAreFrozen) {

@@ -85,6 +85,9 @@ void Router::index_edges() {
   if (!std::ranges::all_of(edges_, &NodeInfo::draining)) {
     std::erase_if(edges_, [](const NodeInfo& edge) { return edge.draining; });
   }
+  for (const NodeInfo& edge : before) {
+    if (!map_.nodes.contains(edge.name)) lost_edge_ = edge.address;
+  }
   // An edge that fills up, or a stream server that comes or goes, changes no route.
   const auto routed = [](const NodeInfo& edge) {
     return std::tie(edge.name, edge.address, edge.capacity);
@@ -263,7 +266,10 @@ std::optional<wire::Route> Router::route_for_page(const StudentId& student, Dura
     add_fallbacks(route, resolve(group).fallbacks);
     return route;
   }
-  return whole_route(resolve(group), clock, group, frames, hash, {});
+  wire::Route route = whole_route(resolve(group), clock, group, frames, hash, {});
+  if (edges_.size() == 1 && !lost_edge_.empty())
+    add_fallbacks(route, {edges_.front().address, lost_edge_});
+  return route;
 }
 
 std::optional<wire::Route> Router::route_for_edge(const NodeInfo& here, Duration clock,

@@ -92,6 +92,8 @@ class Router {
   wire::Route whole_route(const Resolved& resolved, Duration clock, GroupKey group, Frame frames,
                           std::uint64_t hash, std::optional<std::size_t> present) const;
 
+  // The last to fail. It may be back before a director lists it, so a lone edge's pages try it too.
+  Address lost_edge_;
   ClusterMap map_;
   std::vector<NodeInfo> edges_;
   std::vector<std::uint64_t> edge_hashes_;
