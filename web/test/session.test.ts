@@ -73,6 +73,16 @@ test("a route whose edges are all draining is fetched anew", async (t) => {
   await assertPlaysWithin(page, session, 1500);
 });
 
+test("an edge that has no map yet does not draw the player to itself", async (t) => {
+  const page = new Page(t);
+  const session = await page.open(1000);
+  page.a.refusal = page.b.refusal = "edge_full";
+  [page.route, page.mapless] = [routeTo("c"), true];
+  session.play();
+  await page.run(3000);
+  assert(!page.dialled.some(({ edge }) => edge === "c"));
+});
+
 test("a start that is being refused keeps its route fresh", async (t) => {
   const page = new Page(t);
   page.route = routeTo("a");

@@ -49,6 +49,7 @@ export class Page extends Network {
   readonly throttle = new Throttle();
   readonly dialled: { edge: string; token: string }[] = [];
   route = routeTo("a", "b");
+  mapless = false;
   readonly fetched: { edge: string; at: number }[] = [];
   readonly troubles: Parameters<SessionOptions["onTrouble"]>[0][] = [];
   private departures = new Departures();
@@ -146,7 +147,7 @@ export class Page extends Network {
     const valid = this.accepts(new Headers(headers).get("Authorization")!.replace("Bearer ", ""));
     const places = saveFailure === "no_quorum" ? undefined : this.store.places;
     const time = Math.floor((Date.now() + this.edgeClockLead) / 1000);
-    const start = { route: this.route, places, time };
+    const start = { route: this.route, mapless: this.mapless, places, time };
     const body = path.includes("/start") ? start : this.lecture;
     const status = retired ? 404 : valid ? 200 : 401;
     const response = {
