@@ -41,6 +41,18 @@ TEST_P(OutageOfEverything, EndsWithinTwoSecondsAndOneAndAHalfTimesTheHandshakes)
 
 INSTANTIATE_TEST_SUITE_P(DirectAndProxied, OutageOfEverything, ::testing::Bool());
 
+TEST(Stampede, VictimsMakeNoMoreHandshakesWhileEveryStreamServerIsDown) {
+  Simulation simulation(kSeed, {.edges = 8, .slots = 200});
+  Cluster& cluster = simulation.cluster();
+  const std::size_t audience = add_loners(simulation, 1s, 3s, 30s);
+  simulation.run_until(5s);
+  for (StreamNode& server : cluster.stream_servers) cluster.kill(server);
+  simulation.run_until(15s);
+  const std::uint64_t connections = simulation.findings(audience).connections;
+  simulation.run_until(25s);
+  EXPECT_LT(simulation.findings(audience).connections, connections + kViewers);
+}
+
 // The first edge tells the two thirds that it cannot take to wait for up to 15 s.
 TEST(Stampede, ThoseWhomTheFirstEdgeRefusedPlaySoonAfterTheOthersAreBack) {
   constexpr int kCrowd = 3000;

@@ -300,7 +300,9 @@ void Connections::refuse(Time now, Viewer& viewer, const Denial& denial) {
                           !directory_.others_have_room();
   wire::Refused refused{request.play.request, reason, retry, short_of, everywhere, {}, cause};
   // Every edge keeps a small part of the reserve, and companions' routes all name the same few.
-  if (victim && reason == RefusalReason::kEdgeFull && !viewer.fed()) {
+  // While no stream server is up, each further edge would only cost a handshake in every round.
+  if (victim && reason == RefusalReason::kEdgeFull && cause != Cause::kNoStreamServer &&
+      !viewer.fed()) {
     refused.also_try = directory_.spare_edge(mix(viewer.round, request.play.request)).value_or("");
   }
   sender_.tell(now, viewer, refused);
