@@ -1,22 +1,26 @@
 #include <fmt/format.h>
 
+#include <boost/json/src.hpp>
 #include <boost/mp11/algorithm.hpp>
 #include <limits>
-#include <nlohmann/json.hpp>
+#include <utility>
 
 #include "protocol/wire/schema.h"
 
 namespace convoy::wire {
 namespace {
 
-using Json = nlohmann::json;
+using Json = boost::json::value;
 
 constexpr std::chrono::milliseconds kLongestDuration = 24h;
+// Enough for the tree of any message but a long route, so that decoding allocates nothing for it.
+constexpr std::size_t kTreeBytes = 8 << 10;
 
 // Reads one object's fields and keeps the first problem. Problems never quote the sender's text.
 class Reader {
  public:
-  Reader(const Json& object, std::string& problem) : object_(object), problem_(problem) {}
+  Reader(const boost::json::object& object, std::string& problem)
+      : object_(object), problem_(problem) {}
 
   template <typename Value>
   void required(std::string_view name, Value& value) {
@@ -44,7 +48,7 @@ class Reader {
   std::optional<std::size_t> choice(std::string_view name, const Json& json,
                                     std::span<const std::string_view> names) {
     if (json.is_string()) {
-      const auto found = std::ranges::find(names, json.get_ref<const std::string&>());
+      const auto found = std::ranges::find(names, std::string_view(json.get_string()));
       if (found != names.end()) return found - names.begin();
     }
     fail(name, fmt::format("must be one of: {}", fmt::join(names, ", ")));
@@ -53,8 +57,8 @@ class Reader {
 
  private:
   const Json* find(std::string_view name) const {
-    const auto found = object_.find(name);
-    return found == object_.end() || found->is_null() ? nullptr : &*found;
+    const Json* found = object_.if_contains(name);
+    return found == nullptr || found->is_null() ? nullptr : found;
   }
 
   void fail(std::string_view name, std::string_view problem) {
@@ -62,19 +66,20 @@ class Reader {
   }
 
   std::uint64_t integer(std::string_view name, const Json& json, std::uint64_t largest) {
-    if (json.is_number_unsigned() && json.get<std::uint64_t>() <= largest) return json;
+    const std::int64_t* number = json.if_int64();
+    if (number != nullptr && *number >= 0 && std::cmp_less_equal(*number, largest)) return *number;
     fail(name, fmt::format("must be an integer from 0 to {}", largest));
     return 0;
   }
 
   void read(std::string_view name, const Json& json, bool& value) {
-    if (!json.is_boolean()) return fail(name, "must be true or false");
-    value = json;
+    if (!json.is_bool()) return fail(name, "must be true or false");
+    value = json.get_bool();
   }
 
   void read(std::string_view name, const Json& json, std::string& value) {
     if (!json.is_string()) return fail(name, "must be a string");
-    value = json;
+    value = std::string_view(json.get_string());
   }
 
   void read(std::string_view name, const Json& json, Duration& value) {
@@ -84,7 +89,8 @@ class Reader {
   template <typename Element>
   void read(std::string_view name, const Json& json, std::vector<Element>& elements) {
     if (!json.is_array()) return fail(name, "must be an array");
-    for (const Json& element : json) read(name, element, elements.emplace_back());
+    elements.reserve(json.get_array().size());
+    for (const Json& element : json.get_array()) read(name, element, elements.emplace_back());
   }
 
   template <typename Value>
@@ -96,24 +102,28 @@ class Reader {
                       std::min<std::uint64_t>(std::numeric_limits<Value>::max(), kLargestInteger));
     } else {
       if (!json.is_object()) return fail(name, "must be an object");
-      Reader nested(json, problem_);
+      Reader nested(json.get_object(), problem_);
       schema::fields(nested, value);
     }
   }
 
-  const Json& object_;
+  const boost::json::object& object_;
   std::string& problem_;
 };
 
 template <typename Variant>
 Decoded<Variant> decode(std::string_view text) {
-  const Json json = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  std::array<unsigned char, kTreeBytes> space;  // NOLINT(*-member-init)
+  boost::json::monotonic_resource memory(space.data(), space.size());
+  boost::json::error_code error;
+  const Json json = boost::json::parse(text, error, &memory);
   if (!json.is_object()) return Error{"malformed", "a message must be one JSON object"};
   std::string problem;
-  Reader reader(json, problem);
+  Reader reader(json.get_object(), problem);
   Variant message;
-  if (!json.contains("type")) return Error{"malformed", "\"type\" is required"};
-  if (const auto type = reader.choice("type", json["type"], schema::kNames<Variant>)) {
+  const Json* name = json.get_object().if_contains("type");
+  if (name == nullptr) return Error{"malformed", "\"type\" is required"};
+  if (const auto type = reader.choice("type", *name, schema::kNames<Variant>)) {
     boost::mp11::mp_with_index<std::variant_size_v<Variant>>(
         *type, [&](auto index) { schema::fields(reader, message.template emplace<index>()); });
   }
