@@ -11,7 +11,13 @@ void Brake::hold(Frame frame, Time until) {
   if (until <= this->until(frame)) return;
   const auto first = std::ranges::lower_bound(holds_, frame, {}, &Hold::frame);
   const auto end = std::ranges::upper_bound(first, holds_.end(), until, {}, &Hold::until);
-  holds_.insert(holds_.erase(first, end), {frame, until});
+  if (first == end) {
+    holds_.insert(first, {frame, until});
+    return;
+  }
+  // A victim's report replaces each of their holds in turn, which thus moves no other.
+  *first = {frame, until};
+  holds_.erase(std::next(first), end);
 }
 
 void Brake::add(const Brake& other) {
