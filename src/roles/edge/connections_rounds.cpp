@@ -158,7 +158,7 @@ bool Connections::check_connection(Time now, Viewer& viewer) {
   if (viewer.fed() && viewer.path.wants_round_trip(now))
     viewer.path.note_round_trip(now, network_.path(viewer.link).value_or(PathState{}));
   admission_.watch(now, viewer);
-  entitlements_.renew(now, viewer);
+  entitlements_.renew(now, viewer, viewer.fed() && asks_for_standbys());
   routes_.send_if_owed(now, viewer);
   if (directory_.draining() || directory_.severed()) handovers_.move_on(now, viewer);
   return true;

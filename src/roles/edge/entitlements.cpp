@@ -87,7 +87,7 @@ std::string Entitlements::issue_pass(Time now, Viewer& viewer) const {
   return passes_.write(*viewer.place.pass_, viewer.grant.student, viewer.group->lecture);
 }
 
-void Entitlements::renew(Time now, Viewer& viewer) {
+void Entitlements::renew(Time now, Viewer& viewer, bool wants_standby) {
   Viewer::Place& place = viewer.place;
   const Duration clock = servers_.cluster_clock(now);
   bool newly_owed = false;
@@ -101,7 +101,7 @@ void Entitlements::renew(Time now, Viewer& viewer) {
   if (newly_owed) return send_pass(now, viewer);
   if (abs(clock - place.pass_->issued) < Pass::kRenewal) return;
   if (std::string pass = issue_pass(now, viewer); !pass.empty())
-    sender_.tell_with_next(now, viewer, wire::Pass{std::move(pass)});
+    sender_.tell_with_next(now, viewer, wire::Pass{std::move(pass), wants_standby});
 }
 
 void Entitlements::on_rewound(Time now, Viewer& viewer, Frame frame) {

@@ -21,7 +21,7 @@ class Entitlements {
   // The pass for `admitted`, if the viewer is owed frames from now on.
   std::string on_admitted(Time now, Viewer& viewer, const Viewer::Request& request) const;
   // Once a second for each admitted viewer.
-  void renew(Time now, Viewer& viewer);
+  void renew(Time now, Viewer& viewer, bool wants_standby);
   void on_rewound(Time now, Viewer& viewer, Frame frame);
 
  private:

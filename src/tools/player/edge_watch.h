@@ -20,6 +20,7 @@ class EdgeWatch {
   Time standby_deadline(const EdgeLink& link, bool flowing, bool will_stall) const;
 
   void want_standby(Time now, bool wanted);
+  bool wants_standby() const { return standby_due_ != kNever; }
   void on_standing_by(Time now);
   void on_heard() { standing_by_ = expects_answer_ = false; }
   void doubt();

@@ -159,8 +159,10 @@ void Feed::on_present_edge(Time now, const wire::EdgeMessage& message) {
   if (const auto* route = std::get_if<wire::Route>(&message)) return chooser_.learn(now, *route);
   if (const auto* offer = std::get_if<wire::Handover>(&message)) return on_offer(now, *offer);
   if (const auto* error = std::get_if<wire::Error>(&message)) return lose_link(now, error->code);
-  if (const auto* pass = std::get_if<wire::Pass>(&message))
+  if (const auto* pass = std::get_if<wire::Pass>(&message)) {
+    if (pass->standby && !watch_.wants_standby()) watch_.want_standby(now, true);
     return requester_.renew_pass(pass->pass);
+  }
   if (const auto* company = std::get_if<wire::Company>(&message))
     return reception_.on_company(*company);
   if (is_any_of<wire::Beat>(message)) return;

@@ -22,6 +22,8 @@ TEST_F(Standbys, AreAskedForOnceTheEdgeHasEnoughViewers) {
     world.run_for(1s);
     EXPECT_EQ(client.told<wire::Admitted>().at(0).standby, asked);
   }
+  world.run_for(30s);
+  EXPECT_TRUE(clients.front().told<wire::Pass>().at(0).standby);
 }
 
 TEST_F(Standbys, TakeNoPlaceAndHearNothingUntilTheyPlay) {

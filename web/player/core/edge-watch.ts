@@ -83,6 +83,10 @@ export class EdgeWatch {
     this.turn = (this.environment.random() * STANDBY_LEAD_MS) / 3;
   }
 
+  get wantsStandby(): boolean {
+    return this.standbyDue < Infinity;
+  }
+
   onHeard(): void {
     this.standingBy = this.expectsAnswer = false;
   }

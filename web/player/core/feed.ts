@@ -236,8 +236,7 @@ export class Feed implements LinkEvents {
       case "ask_again":
         return this.listener.onNotice(message);
       case "pass":
-        if (link === this.link) this.requester.pass = message.pass;
-        return;
+        return link === this.link ? this.onPass(message) : undefined;
       case "company":
         if (link === this.link) this.reception.waitForCompany = message.wait_ms;
         return;
@@ -293,6 +292,11 @@ export class Feed implements LinkEvents {
       this.watch.expectFirstFrame((admitted.due_in_ms ?? 0) + onItsWay);
     }
     this.listener.onAdmitted(play, admitted);
+  }
+
+  private onPass({ pass, standby }: Message<"pass">): void {
+    this.requester.pass = pass;
+    if (standby && !this.watch.wantsStandby) this.watch.wantStandby(true);
   }
 
   private onRefused(link: Link, refused: Message<"refused">): void {

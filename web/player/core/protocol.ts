@@ -135,7 +135,7 @@ export type EdgeMessage =
       pass?: string;
       stamp?: number;
     }
-  | { type: "pass"; pass: string }
+  | { type: "pass"; pass: string; standby?: boolean }
   | { type: "company"; wait_ms?: number }
   | {
       type: "refused";
