@@ -113,7 +113,7 @@ class Reader {
 
 template <typename Variant>
 Decoded<Variant> decode(std::string_view text) {
-  std::array<unsigned char, kTreeBytes> space;  // NOLINT(*-member-init)
+  std::array<unsigned char, kTreeBytes> space;
   boost::json::monotonic_resource memory(space.data(), space.size());
   boost::json::error_code error;
   const Json json = boost::json::parse(text, error, &memory);

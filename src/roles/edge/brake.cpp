@@ -17,7 +17,7 @@ void Brake::hold(Frame frame, Time until) {
   }
   // A victim's report replaces each of their holds in turn, which thus moves no other.
   *first = {frame, until};
-  holds_.erase(std::next(first), end);
+  if (std::next(first) != end) holds_.erase(std::next(first), end);
 }
 
 void Brake::add(const Brake& other) {
