@@ -180,14 +180,17 @@ void Plays::apply(Time now, Viewer& viewer) {
 SharedStream& Plays::open_for_request(Time now, const Viewer& viewer, bool popular) {
   const Viewer::Request& request = *viewer.request;
   const bool handover = request.intent == Intent::kHandover;
-  const Time deadline = std::max(request.deadline(), now + wire::kShortestAnswer);
+  // Whatever the store has taken, a server gets the time that it needs, if the player gave as much.
+  const Duration needed = std::min(wire::kShortestAnswer + table_.sources().links().round_trip(),
+                                   request.deadline() - request.arrived);
+  const Time deadline = std::max(request.deadline(), now + needed);
   Time start;
   Time queue_until;
   if (handover) {
     start = handover_time(request);
   } else if (popular && now < short_of_slots_until_) {
     // A scarce slot should go to all who want this frame, not to the next one to ask.
-    start = deadline - wire::kShortestAnswer;
+    start = deadline - needed;
     queue_until = std::min(now + promise::kLongestQueue, start);
   }
   SharedStream& stream =

@@ -40,10 +40,11 @@ bool ServerLinks::suspect(Time now, const Server& server) const {
 
 bool ServerLinks::overdue(Time now, const Server& server) const {
   const Time read = network_.read_until(now);
-  if (read - server.in_touch() > longest_healthy_silence(server)) return true;
-  return read - kSuspectAfter > server.owes_answer_since &&
-         read - kSuspectAfter - network_.path(server.link).value_or(PathState{}).round_trip >
-             server.owes_answer_since;
+  const Duration silence = longest_healthy_silence(server);
+  // Orders that left after this could have no answer yet.
+  const Time answerable = read - server.path.round_trip;
+  return read - silence > server.heard || answerable - silence > server.owes_since ||
+         answerable - kSuspectAfter > server.owes_answer_since;
 }
 
 ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Demand demand,
@@ -146,6 +147,14 @@ std::size_t ServerLinks::answering() const {
   return std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.answering; });
 }
 
+Duration ServerLinks::round_trip() const {
+  Duration least = Duration::max();
+  for (const auto& [address, server] : servers_) {
+    if (server.answering) least = std::min(least, server.path.least_round_trip);
+  }
+  return least == Duration::max() ? 0s : least;
+}
+
 bool ServerLinks::misses_a_server() const {
   return std::ranges::any_of(servers_, [](const auto& entry) {
     return !entry.second.answering && !entry.second.retiring();
@@ -239,7 +248,10 @@ void ServerLinks::send_orders(Time now, Server& server) {
   server.orders.set_sent_micros(now.time_since_epoch().count());
   server.orders.set_congested(congested_);
   server.awaited = std::min(server.awaited, now);
-  if (!server.orders.open().empty()) server.asked = std::min(server.asked, now);
+  if (!server.orders.open().empty() && server.asked == kNever) {
+    server.asked = now;
+    server.path = network_.path(server.link).value_or(server.path);
+  }
   network_.send(server.link, Encoding::kBinary, make_bytes(server.orders.SerializeAsString()));
   server.orders.Clear();
   server.urgent = false;
@@ -280,6 +292,7 @@ void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
   server.tightest = static_cast<wire::Shortage>(
       std::min(delivery.tightest(), static_cast<std::uint32_t>(wire::Shortage::kLink)));
   if (is_back) {
+    server.path = network_.path(link).value_or(PathState{});
     // An edge that was deaf has lost every server, and none of their slots.
     if (orphans_fit()) short_until_ = Time::min();
     review_reserve(now);

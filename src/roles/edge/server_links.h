@@ -29,6 +29,7 @@ class ServerLinks : public VideoLinkHandler {
     Time asked = kNever;
     Time owes_answer_since = kNever;
     Time silence_ended = Time::min();
+    PathState path;  // As of the last opening.
     Time next_beat;
     std::int64_t echo = 0;
     Time next_dial;
@@ -81,6 +82,8 @@ class ServerLinks : public VideoLinkHandler {
   Server* pick(Time now, std::uint64_t millislots, Demand demand, const std::vector<LinkId>& except,
                std::optional<LectureId> cached);
   std::size_t answering() const;
+  // To the nearest server, or 0 if none answers.
+  Duration round_trip() const;
   // A server of the map does not answer this edge, and may have room for another.
   bool misses_a_server() const;
   bool has_room(const Server& server, std::uint64_t millislots, Demand demand) const;

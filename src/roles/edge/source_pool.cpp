@@ -82,24 +82,34 @@ void SourcePool::close_tap(Tap& tap) {
   tap = {};
 }
 
-bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
-  const Request& request = source.request;
-  const bool moving = source.active.server != nullptr && source.started();
-  const bool starving = source.starving_since != kNever;
-  const Demand demand = moving ? Demand::kOwed : request.demand;
-  const std::uint64_t millislots = millislots_for(request.lecture, request.group.speed);
+std::vector<LinkId> SourcePool::ruled_out(const Source& source, Demand demand) const {
   std::vector<LinkId> except = source.tried;
   except.insert(except.end(), source.starved_on.begin(), source.starved_on.end());
   except.insert(except.end(), source.evicted_from.begin(), source.evicted_from.end());
   // Their refusals may come behind a backlog, to which a stream that was shed adds meanwhile.
   if (demand == Demand::kNew || !source.evicted_from.empty())
     std::ranges::copy(links_.guarded(), std::back_inserter(except));
+  for (const Tap& tap : {source.active, source.trial}) {
+    if (tap.server != nullptr) except.push_back(tap.server->link);
+  }
+  return except;
+}
+
+bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
+  const Request& request = source.request;
+  const bool moving = source.active.server != nullptr && source.started();
+  const bool starving = source.starving_since != kNever;
+  const Demand demand = moving ? Demand::kOwed : request.demand;
+  const std::uint64_t millislots = millislots_for(request.lecture, request.group.speed);
   const auto cached = request.lecture.fetched ? std::optional(request.group.lecture) : std::nullopt;
-  ServerLinks::Server* server = links_.pick(now, millislots, demand, except, cached);
+  ServerLinks::Server* server =
+      links_.pick(now, millislots, demand, ruled_out(source, demand), cached);
   if (server == nullptr || (moving && !starving && server->retiring())) return false;
-  // Leaving one slow server for another would only throw away the answer that is on its way.
+  // Another slow server would answer no sooner.
   const bool has_server = source.trial.server != nullptr || source.active.server != nullptr;
   if (has_server && links_.suspect(now, *server)) return false;
+  // The first that was asked keeps its chance, as its answer may be on its way.
+  if (source.active.server == nullptr) std::swap(source.active, source.trial);
   close_tap(source.trial);
   source.trial = {next_tap_++, server};
   if (!moving) source.tried.push_back(server->link);
@@ -145,16 +155,14 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
   const Tap& tap = source.trial.server != nullptr ? source.trial : source.active;
   const bool unanswered = tap.server != nullptr && links_.overdue(now, *tap.server);
   if (now < source.request.deadline) {
-    if (tap.server != nullptr) {
-      if (unanswered) try_server(now, stream, source);
-      return;
-    }
+    if (tap.server != nullptr && !unanswered) return;
     // Other edges may have filled many of those that seem to have room. Within a tick all say so.
     if (try_server(now, stream, source)) return;
-    source.met_no_room = true;
+    source.met_no_room |= !unanswered;
     if (source.request.demand == Demand::kOwed || now < source.request.queue_until) {
       return source.tried.clear();
     }
+    if (unanswered) return;
   }
   // Beside those that could not read it, only a server that is still trying has been asked.
   const bool unreadable = !source.starved_on.empty() && source.tried.size() <= 1;
@@ -175,28 +183,31 @@ Denial SourcePool::lack_of_room() const {
 
 void SourcePool::on_delivery(Time now, ServerLinks::Server& server, const Delivery& delivery,
                              std::span<const RunOfSlices> runs) {
-  for (const StreamId tap : delivery.refused()) {
-    const auto found = stream_of_tap_.find(tap);
-    if (found == stream_of_tap_.end()) continue;
-    Source& source = *sources_.at(found->second);
-    if (source.trial.id != tap) continue;
-    const StreamId stream = found->second;
-    const bool lacking = std::ranges::count(delivery.starving(), tap) != 0;
-    if (lacking) note_starved(source, source.trial);
-    source.met_no_room |= !lacking;
-    source.trial.server->streams.erase(tap);
-    close_tap(source.trial);
-    if (!source.evicted_from.empty()) {
-      rehouse(now, stream, source);
-    } else if (lacking) {
-      try_server(now, stream, source);
-    }
-    next_opening_round_ = now;
-  }
+  for (const StreamId tap : delivery.refused())
+    take_refusal(now, tap, /*lacking=*/std::ranges::count(delivery.starving(), tap) != 0);
   prefetch_for(runs);
   for (const RunOfSlices& run : runs) take_run(now, run);
   for (const StreamId tap : delivery.starving()) take_starving(now, tap);
   if (delivery.shed_share() > 0) relieve(now, server, std::min(delivery.shed_share(), 1.0));
+}
+
+void SourcePool::take_refusal(Time now, StreamId tap, bool lacking) {
+  const auto found = stream_of_tap_.find(tap);
+  if (found == stream_of_tap_.end()) return;
+  const StreamId stream = found->second;
+  Source& source = *sources_.at(stream);
+  if (source.trial.id != tap && source.started()) return;
+  Tap& refused = source.trial.id == tap ? source.trial : source.active;
+  if (lacking) note_starved(source, refused);
+  source.met_no_room |= !lacking;
+  refused.server->streams.erase(tap);
+  close_tap(refused);
+  if (!source.evicted_from.empty()) {
+    rehouse(now, stream, source);
+  } else if (lacking && source.trial.server == nullptr) {
+    try_server(now, stream, source);
+  }
+  next_opening_round_ = now;
 }
 
 void SourcePool::note_starved(Source& source, const Tap& tap) {
@@ -213,7 +224,8 @@ void SourcePool::take_starving(Time now, StreamId tap) {
   Source& source = *sources_.at(stream);
   const bool on_trial = source.trial.id == tap;
   note_starved(source, on_trial ? source.trial : source.active);
-  if (on_trial && source.active.server == nullptr) {
+  const ServerLinks::Server* first = source.active.server;
+  if (on_trial && (first == nullptr || (!source.started() && links_.overdue(now, *first)))) {
     adopt_trial(now, stream, source);
   } else if (on_trial) {
     close_tap(source.trial);
@@ -281,6 +293,8 @@ void SourcePool::take_run(Time now, const RunOfSlices& run) {
     source.starved_on.clear();
     source.evicted_from.clear();
     source.stuck = false;
+  } else if (!source.started()) {
+    listener_.on_source(now, stream, source.active.server->entry.name);
   }
   source.starving_since = kNever;
   const bool had_started = source.started();
@@ -333,7 +347,8 @@ void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
     source.pace_owed = false;
     Pace& pace = *server.orders.add_pace();
     pace.set_stream(newest.id);
-    pace.set_position(source.schedule->position(now));
+    // The way there and back must not come out of the lead.
+    pace.set_position(source.schedule->position(now + server.path.least_round_trip));
     pace.set_drift(source.schedule->drift);
     return true;
   });

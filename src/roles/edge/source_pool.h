@@ -79,7 +79,7 @@ class SourcePool : ServerLinks::Listener {
     Request request;
     Frame next = 0;
     Time yields_until;
-    Tap active;
+    Tap active;  // Until the stream starts, one that is slow and that the trial may overtake.
     Tap trial;
     std::vector<LinkId> tried;
     std::vector<LinkId> starved_on;  // Servers that could not read what it needs next.
@@ -102,11 +102,13 @@ class SourcePool : ServerLinks::Listener {
   void relieve(Time now, const ServerLinks::Server& server, double share);
   // Asks one more server to take an evicted stream, or gives the stream up.
   void rehouse(Time now, StreamId stream, Source& source);
+  void take_refusal(Time now, StreamId tap, bool lacking);
   void prefetch_for(std::span<const stream_link::RunOfSlices> runs);
   void take_run(Time now, const stream_link::RunOfSlices& run);
   static void note_starved(Source& source, const Tap& tap);
   void take_starving(Time now, StreamId tap);
   void adopt_trial(Time now, StreamId stream, Source& source);
+  std::vector<LinkId> ruled_out(const Source& source, Demand demand) const;
   bool try_server(Time now, StreamId stream, Source& source);
   void tend_opening(Time now, StreamId stream);
   Denial lack_of_room() const;

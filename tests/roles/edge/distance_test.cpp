@@ -1,0 +1,69 @@
+// Stream servers that stand far from the edge.
+
+#include "roles/edge/bench.h"
+
+namespace convoy::testing {
+namespace {
+
+class Distance : public EdgeBench {
+ protected:
+  void start_at(Duration round_trip, int count) {
+    for (int i = 0; i < count; ++i)
+      world.host("stream" + std::to_string(i)).set_distance(round_trip / 2);
+    start(count);
+    world.run_for(2s);
+  }
+  std::uint64_t streams_opened() const {
+    std::uint64_t opened = 0;
+    for (const auto& [name, server] : servers) opened += server.stats().opened;
+    return opened;
+  }
+};
+
+TEST_F(Distance, EachStartAsksOneServerAndTakesOneRoundTrip) {
+  start_at(200ms, 4);
+  for (Frame i = 0; i < 40; ++i) {
+    const Client& client = play(i * 2000);
+    world.run_for(213ms);
+    ASSERT_FALSE(client.frames.empty()) << i;
+  }
+  EXPECT_EQ(streams_opened(), 40U);
+}
+
+TEST_F(Distance, AServerGetsItsRoundTripAfterADistantStoreHasTakenTwo) {
+  start_at(120ms, 2);
+  store.latency = 240ms;
+  const Client& client = play(std::nullopt);
+  world.run_for(400ms);
+  EXPECT_FALSE(client.frames.empty());
+}
+
+TEST_F(Distance, ASlowAnswerStillCountsAfterASecondServerWasAsked) {
+  start_at(120ms, 2);
+  const Client& client = play(0);
+  while (streams_opened() == 0) world.run_for(1ms);
+  const Address slow = servers.at("stream0").stats().opened == 1 ? "stream0" : "stream1";
+  world.cut(slow, edge_host.address());
+  world.run_for(225ms);
+  world.heal_all();
+  world.run_for(1s);
+  EXPECT_TRUE(client.told<wire::Refused>().empty());
+  ASSERT_FALSE(client.frames.empty());
+  EXPECT_EQ(server_of(client).address(), slow);
+  EXPECT_EQ(streams_served(), 1U);
+}
+
+TEST_F(Distance, AStreamKeepsItsWholeLead) {
+  start_at(200ms, 1);
+  const Client& client = play(0);
+  world.run_for(1500ms);
+  // The frames that are on their way stay there.
+  world.cut("stream0", edge_host.address());
+  const Duration played = world.now() - client.frames.front().at;
+  world.run_for(700ms);
+  EXPECT_GE(client.next(),
+            frames_in(played + stream_link::kLead - stream_link::kTick, kNormalSpeed));
+}
+
+}  // namespace
+}  // namespace convoy::testing
