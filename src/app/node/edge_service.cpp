@@ -74,6 +74,15 @@ void measure_copies(Readings& out, const CopySite::Counts& counts) {
   out.counter("copy_failed_reads", counts.failed_reads, "Pieces of copies that could not be read");
 }
 
+void measure_crossings(Readings& out, const EdgeStats& stats) {
+  out.gauge("streams_from_other_zones", stats.streams_from_other_zones,
+            "Streams being received from servers in other zones");
+  out.counter("stream_seconds_from_other_zones", stats.stream_seconds_from_other_zones,
+              "Seconds received from other zones, over all streams");
+  out.counter("bytes_from_other_zones", stats.bytes_from_other_zones,
+              "Bytes of frames received from other zones");
+}
+
 class EdgeService final : public Service {
  public:
   explicit EdgeService(const Context& context)
@@ -179,6 +188,7 @@ class EdgeService final : public Service {
     out.gauge("fed_viewers", stats.fed_viewers, "Viewers on a stream");
     out.gauge("edge_streams", stats.streams, "Streams being received");
     out.gauge("stream_servers", stats.stream_servers, "Stream servers that answer");
+    measure_crossings(out, stats);
     measure_room(out, {stats.processor_load, stats.link_load}, static_cast<double>(stats.room));
     out.gauge("newcomer_level", stats.newcomer_level,
               "The share of the room that newcomers may fill");

@@ -414,7 +414,7 @@ std::vector<Address> Member::relays() const {
 // A director that sees no stream server at all may be the one that is cut off.
 void Member::choose_stream_servers() {
   if (config_.self.role != NodeRole::kEdge) return;
-  auto subset = server_subset(router_.map(), config_.self.name);
+  auto subset = server_subset(router_.map(), config_.self);
   if (!subset.empty()) stream_servers_ = std::move(subset);
 }
 

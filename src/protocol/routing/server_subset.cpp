@@ -5,35 +5,46 @@
 namespace convoy {
 namespace {
 
-// Whether the edge that scores `score` is among the server's favourites.
-bool is_favourite(std::uint64_t score, std::uint64_t server,
-                  const std::vector<std::uint64_t>& rivals) {
+struct Rival {
+  std::uint64_t hash = 0;
+  std::string_view zone;
+};
+
+// Whether the edge that scores `score` is among the server's favourites of its kind: those in the
+// server's zone, or those outside it.
+bool is_favourite(std::uint64_t score, const NodeInfo& server, bool outside,
+                  const std::vector<Rival>& rivals) {
+  const std::uint64_t hash = hash_name(server.name);
   std::size_t better = 0;
-  for (const auto rival : rivals) {
-    if (mix(rival, server) < score && ++better == kEdgesPerServer) return false;
+  for (const Rival& rival : rivals) {
+    if (mix(rival.hash, hash) < score && (rival.zone != server.zone) == outside &&
+        ++better == kEdgesPerServer) {
+      return false;
+    }
   }
   return true;
 }
 
 }  // namespace
 
-std::vector<StreamServerEntry> server_subset(const ClusterMap& map, const NodeName& edge) {
-  const std::uint64_t own_hash = hash_name(edge);
-  std::vector<std::uint64_t> rivals;
+std::vector<StreamServerEntry> server_subset(const ClusterMap& map, const NodeInfo& edge) {
+  const std::uint64_t own_hash = hash_name(edge.name);
+  std::vector<Rival> rivals;
   std::map<std::uint64_t, const NodeInfo*> servers_by_score;
   for (const auto& [name, node] : map.nodes) {
-    if (node.role == NodeRole::kEdge && !node.draining) rivals.push_back(hash_name(name));
+    if (node.role == NodeRole::kEdge && !node.draining)
+      rivals.push_back({hash_name(name), node.zone});
     if (node.role == NodeRole::kStream) servers_by_score[mix(own_hash, hash_name(name))] = &node;
   }
 
-  const auto self = map.nodes.find(edge);
   std::vector<StreamServerEntry> subset;
-  std::size_t usable = 0;
+  std::size_t usable_inside = 0;
+  std::size_t usable_outside = 0;
   for (const auto& [score, server] : servers_by_score) {
-    if (usable >= kServersPerEdge && !is_favourite(score, hash_name(server->name), rivals))
-      continue;
-    subset.push_back({server->name, server->address, server->draining,
-                      self != map.nodes.end() && self->second.zone != server->zone});
+    const bool outside = server->zone != edge.zone;
+    std::size_t& usable = outside ? usable_outside : usable_inside;
+    if (usable >= kServersPerEdge && !is_favourite(score, *server, outside, rivals)) continue;
+    subset.push_back({server->name, server->address, server->draining, outside});
     if (!server->draining) ++usable;
   }
   std::ranges::sort(subset, {}, &StreamServerEntry::name);

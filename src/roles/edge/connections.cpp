@@ -54,7 +54,7 @@ EdgeStats Connections::stats() const {
   EdgeStats stats = stats_;
   admission_.describe(stats);
   stats.streams = table_.streams().size();
-  stats.stream_servers = table_.sources().links().answering();
+  table_.sources().describe(stats);
   return stats;
 }
 

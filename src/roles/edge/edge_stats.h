@@ -25,6 +25,7 @@ struct EdgeStats {
   std::uint64_t viewers = 0;
   std::uint64_t fed_viewers = 0;  // On a stream, or waiting for one to pass.
   std::uint64_t streams = 0;
+  std::uint64_t streams_from_other_zones = 0;
   std::uint64_t stream_servers = 0;  // Those that answer.
   std::uint64_t room = 0;            // How many viewers like these it could carry. 0 if unknown.
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
@@ -49,6 +50,8 @@ struct EdgeStats {
   std::uint64_t messages_sent = 0;
   std::uint64_t bytes_sent = 0;
   std::uint64_t frame_bytes_sent = 0;  // Payloads as they leave: once for all, under multicast.
+  double stream_seconds_from_other_zones = 0;
+  std::uint64_t bytes_from_other_zones = 0;  // Payloads too.
   std::uint64_t repairs = 0;
   std::uint64_t fallbacks = 0;  // Viewers whom multicast served too badly.
   std::uint64_t saved = 0;

@@ -18,12 +18,15 @@ constexpr Duration kSuspectAfter = 3 * kTick;
 constexpr Duration kDialDeadline = 2s;
 constexpr Duration kFirstBackOff = 100ms;
 constexpr Duration kLongestBackOff = 1s;
-// Servers whose loads lie in one such step count as equally loaded.
-constexpr double kLoadStep = 0.2;
+// A server is heavy with this many times the mean load, unless that is still light.
+constexpr double kHeavyOverMean = 1.25;
+constexpr double kLightLoad = 0.2;
+// Slots are scarce once newcomers may have under one in this many.
+constexpr std::uint64_t kScarceOneIn = 16;
 
-// Lower is better: by step of load, and within it by rendezvous hashing.
-double cached_rank(LectureId lecture, const std::string& server, double load) {
-  return std::floor(load / kLoadStep) + std::ldexp(mix(lecture, hash_name(server)) >> 32, -32);
+// Rendezvous hashing, from 0 to 1.
+double cached_rank(LectureId lecture, const std::string& server) {
+  return std::ldexp(mix(lecture, hash_name(server)) >> 32, -32);
 }
 
 Duration longest_healthy_silence(const ServerLinks::Server& server) {
@@ -31,6 +34,31 @@ Duration longest_healthy_silence(const ServerLinks::Server& server) {
 }
 
 }  // namespace
+
+void ServerLinks::Tally::add(const Server& server) {
+  if (!server.usable() || server.retiring()) return;
+  ++servers;
+  used_millislots += server.used_millislots;
+  total_millislots += server.total_millislots;
+  millislots_for_newcomers += server.millislots_for_newcomers();
+}
+
+bool ServerLinks::Tally::scarce() const {
+  return millislots_for_newcomers * kScarceOneIn <= total_millislots;
+}
+
+double ServerLinks::Tally::heavy_load() const {
+  if (total_millislots == 0) return 0;
+  return std::max(kLightLoad, kHeavyOverMean * used_millislots / total_millislots);
+}
+
+ServerLinks::Tally ServerLinks::tally(bool in_other_zones) const {
+  Tally tally;
+  for (const auto& [address, server] : servers_) {
+    if (server.entry.in_other_zone == in_other_zones) tally.add(server);
+  }
+  return tally;
+}
 
 bool ServerLinks::suspect(Time now, const Server& server) const {
   // A delay that all servers share does not end for all in the same moment.
@@ -51,7 +79,9 @@ ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Deman
                                        const std::vector<LinkId>& except,
                                        std::optional<LectureId> cached) {
   Server* best = nullptr;
-  std::tuple<bool, bool, double> best_rank;
+  std::tuple<bool, bool, bool, bool, double> best_rank;
+  const double heavy_at_home = tally(false).heavy_load();
+  const double heavy_away = tally(true).heavy_load();
   for (auto& [address, server] : servers_) {
     if (!has_room(server, millislots, demand) ||
         std::ranges::find(except, server.link) != except.end()) {
@@ -59,8 +89,10 @@ ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Deman
     }
     // A retiring server is the last resort: better it than a refusal.
     const double load = static_cast<double>(server.used_millislots) / server.total_millislots;
-    const std::tuple rank(suspect(now, server), server.retiring(),
-                          cached ? cached_rank(*cached, server.entry.name, load) : load);
+    const bool away = server.entry.in_other_zone;
+    const bool heavy = load >= (away ? heavy_away : heavy_at_home);
+    const std::tuple rank(suspect(now, server), server.retiring(), away, heavy,
+                          cached && !heavy ? cached_rank(*cached, server.entry.name) : load);
     if (best == nullptr || rank < best_rank) {
       best = &server;
       best_rank = rank;
@@ -95,11 +127,23 @@ std::uint64_t ServerLinks::free_millislots() const {
 std::uint64_t ServerLinks::millislots_for_newcomers() const {
   std::uint64_t free = 0;
   for (const auto& [address, server] : servers_) {
-    if (!server.usable()) continue;
-    const auto room = static_cast<std::uint64_t>(server.newcomer_level * server.total_millislots);
-    free += room - std::min(server.taken_millislots(), room);
+    if (server.usable()) free += server.millislots_for_newcomers();
   }
   return free;
+}
+
+std::size_t ServerLinks::streams_from_other_zones() const {
+  std::size_t streams = 0;
+  for (const auto& [address, server] : servers_) {
+    if (server.entry.in_other_zone) streams += server.streams.size();
+  }
+  return streams;
+}
+
+// Slots are kept where they will be asked for.
+std::uint64_t ServerLinks::share_of(std::uint64_t promised, const Server& server) const {
+  if (home_.servers == 0) return promised / answering();
+  return server.entry.in_other_zone || server.retiring() ? 0 : promised / home_.servers;
 }
 
 bool ServerLinks::orphans_fit() const {
@@ -141,10 +185,9 @@ void ServerLinks::review_reserve(Time now) {
   for (auto& [address, server] : servers_) {
     if (server.answering) server.newcomer_level = *level++;
   }
-}
-
-std::size_t ServerLinks::answering() const {
-  return std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.answering; });
+  answering_ =
+      std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.answering; });
+  home_ = tally(false);
 }
 
 Duration ServerLinks::round_trip() const {
@@ -237,6 +280,7 @@ void ServerLinks::tend(Time now, Server& server) {
     lose(now, server, "it fell silent");
   } else if (!server.listed && server.streams.empty() && answering() > 1) {
     server.answering = false;
+    review_reserve(now);
     lose(now, server, "it left the map");
   } else if (server.answering && now >= server.next_beat) {
     send_orders(now, server);

@@ -51,6 +51,10 @@ class ServerLinks : public VideoLinkHandler {
     bool retiring() const { return entry.draining || !listed || unready; }
     bool usable() const { return answering && !passed_over; }
     std::uint64_t taken_millislots() const { return used_millislots + promised_millislots; }
+    std::uint64_t millislots_for_newcomers() const {
+      const auto room = static_cast<std::uint64_t>(newcomer_level * total_millislots);
+      return room - std::min(taken_millislots(), room);
+    }
     // Until when it is known to have both spoken and listened.
     Time in_touch() const { return std::min(heard, owes_since); }
   };
@@ -77,11 +81,12 @@ class ServerLinks : public VideoLinkHandler {
   bool overdue(Time now, const Server& server) const;
   // That, or its beat is late or has just been. Others get the new streams meanwhile.
   bool suspect(Time now, const Server& server) const;
-  // The least loaded server that seems to have room, or null. For a lecture that servers cache,
-  // every edge prefers the same ones, until they are well above the least loaded.
+  // The least loaded server that seems to have room, in this edge's zone if possible, or null. For
+  // a lecture that servers cache, every edge prefers the same ones, until they are well above the
+  // mean.
   Server* pick(Time now, std::uint64_t millislots, Demand demand, const std::vector<LinkId>& except,
                std::optional<LectureId> cached);
-  std::size_t answering() const;
+  std::size_t answering() const { return answering_; }
   // To the nearest server, or 0 if none answers.
   Duration round_trip() const;
   // A server of the map does not answer this edge, and may have room for another.
@@ -90,6 +95,11 @@ class ServerLinks : public VideoLinkHandler {
   bool has_room(std::uint64_t millislots, Demand demand) const;
   std::uint64_t free_millislots() const;
   std::uint64_t millislots_for_newcomers() const;
+  // The servers of this edge's zone have more room than its newcomers will soon need.
+  bool room_at_home() const { return !home_.scarce(); }
+  std::size_t streams_from_other_zones() const;
+  // The part of this edge's promises that a server is to keep.
+  std::uint64_t share_of(std::uint64_t promised, const Server& server) const;
   // What limits most of the servers.
   wire::Shortage tightest() const;
   std::vector<LinkId> guarded() const;
@@ -110,6 +120,21 @@ class ServerLinks : public VideoLinkHandler {
   void on_close(Time now, LinkId link) override;
 
  private:
+  // Sums over servers that take new streams.
+  struct Tally {
+    std::size_t servers = 0;
+    std::uint64_t used_millislots = 0;
+    std::uint64_t total_millislots = 0;
+    std::uint64_t millislots_for_newcomers = 0;
+
+    void add(const Server& server);
+    bool scarce() const;
+    // Above this, a server is picked for no reason but its load.
+    double heavy_load() const;
+  };
+
+  // Of those in other zones, or of those in this one.
+  Tally tally(bool in_other_zones) const;
   void follow_directory();
   bool orphans_fit() const;
   void review_reserve(Time now);
@@ -128,6 +153,8 @@ class ServerLinks : public VideoLinkHandler {
   stream_link::DeliveryReader reader_;
   // What servers that have just failed carried, for all edges, and until when it needs a place.
   std::map<Address, std::pair<Time, std::uint64_t>> orphaned_;
+  std::size_t answering_ = 0;
+  Tally home_;  // As of the last round.
   Time short_until_ = Time::min();
   bool congested_ = false;
   Time last_heard_;

@@ -65,6 +65,13 @@ bool SourcePool::in_touch(Time now, StreamId stream) const {
   return server != nullptr && !links_.suspect(now, *server);
 }
 
+void SourcePool::describe(EdgeStats& stats) const {
+  stats.stream_servers = links_.answering();
+  stats.streams_from_other_zones = links_.streams_from_other_zones();
+  stats.stream_seconds_from_other_zones = seconds_from_other_zones_;
+  stats.bytes_from_other_zones = bytes_from_other_zones_;
+}
+
 void SourcePool::close_tap(Tap& tap) {
   if (tap.server == nullptr) return;
   if (tap.server->streams.erase(tap.id) != 0) {
@@ -82,7 +89,7 @@ void SourcePool::close_tap(Tap& tap) {
   tap = {};
 }
 
-std::vector<LinkId> SourcePool::ruled_out(const Source& source, Demand demand) const {
+ServerLinks::Server* SourcePool::pick(Time now, const Source& source, Demand demand) {
   std::vector<LinkId> except = source.tried;
   except.insert(except.end(), source.starved_on.begin(), source.starved_on.end());
   except.insert(except.end(), source.evicted_from.begin(), source.evicted_from.end());
@@ -92,22 +99,32 @@ std::vector<LinkId> SourcePool::ruled_out(const Source& source, Demand demand) c
   for (const Tap& tap : {source.active, source.trial}) {
     if (tap.server != nullptr) except.push_back(tap.server->link);
   }
-  return except;
+  const Request& request = source.request;
+  const auto cached = request.lecture.fetched ? std::optional(request.group.lecture) : std::nullopt;
+  ServerLinks::Server* server = links_.pick(
+      now, millislots_for(request.lecture, request.group.speed), demand, except, cached);
+  // Another slow server would answer no sooner.
+  const bool has_server = source.trial.server != nullptr || source.active.server != nullptr;
+  return server != nullptr && has_server && links_.suspect(now, *server) ? nullptr : server;
 }
 
 bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
-  const Request& request = source.request;
-  const bool moving = source.active.server != nullptr && source.started();
+  const bool moving = source.started();
   const bool starving = source.starving_since != kNever;
-  const Demand demand = moving ? Demand::kOwed : request.demand;
-  const std::uint64_t millislots = millislots_for(request.lecture, request.group.speed);
-  const auto cached = request.lecture.fetched ? std::optional(request.group.lecture) : std::nullopt;
-  ServerLinks::Server* server =
-      links_.pick(now, millislots, demand, ruled_out(source, demand), cached);
+  // Only a try to bring it home has failed.
+  if (moving && !starving && source.evicted_from.empty() && !source.active.server->retiring())
+    return false;
+  const Demand demand = moving ? Demand::kOwed : source.request.demand;
+  ServerLinks::Server* server = pick(now, source, demand);
   if (server == nullptr || (moving && !starving && server->retiring())) return false;
-  // Another slow server would answer no sooner.
-  const bool has_server = source.trial.server != nullptr || source.active.server != nullptr;
-  if (has_server && links_.suspect(now, *server)) return false;
+  ask(now, stream, source, server, demand);
+  return true;
+}
+
+void SourcePool::ask(Time now, StreamId stream, Source& source, ServerLinks::Server* server,
+                     Demand demand) {
+  const Request& request = source.request;
+  const bool moving = source.started();
   // The first that was asked keeps its chance, as its answer may be on its way.
   if (source.active.server == nullptr) std::swap(source.active, source.trial);
   close_tap(source.trial);
@@ -115,7 +132,7 @@ bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
   if (!moving) source.tried.push_back(server->link);
   stream_of_tap_[source.trial.id] = stream;
   server->streams.insert(source.trial.id);
-  server->used_millislots += millislots;
+  server->used_millislots += millislots_for(request.lecture, request.group.speed);
   Open& open = *server->orders.add_open();
   open.set_stream(source.trial.id);
   open.set_lecture(request.group.lecture);
@@ -135,7 +152,6 @@ bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
   }
   if (source.schedule) owe_pace(stream, source);
   links_.hurry(*server);
-  return true;
 }
 
 Time SourcePool::poll(Time now) {
@@ -302,6 +318,11 @@ void SourcePool::take_run(Time now, const RunOfSlices& run) {
                                                     source.request.lecture.frames);
   if (source.next < end) {
     const auto payloads = run.payloads.subspan(source.next - run.first, end - source.next);
+    if (source.active.server->entry.in_other_zone) {
+      seconds_from_other_zones_ +=
+          payloads.size() / nominal_frames_per_second(source.request.group.speed);
+      for (const Slice& payload : payloads) bytes_from_other_zones_ += payload.size();
+    }
     listener_.on_frames(now, stream, std::exchange(source.next, end), payloads);
   }
   if (!source.started()) return;
@@ -337,7 +358,7 @@ void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
   std::erase_if(left_, [now](const auto& entry) { return entry.second.first <= now; });
   std::uint64_t promised = promised_millislots_ + kept_.millislots();
   for (const auto& [viewer, left] : left_) promised += left.second;
-  server.orders.set_promised_millislots(promised / links_.answering());
+  server.orders.set_promised_millislots(links_.share_of(promised, server));
   std::erase_if(owed_paces_, [&](StreamId stream) {
     const auto found = sources_.find(stream);
     if (found == sources_.end() || !found->second->pace_owed) return true;
@@ -352,7 +373,25 @@ void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
     pace.set_drift(source.schedule->drift);
     return true;
   });
-  if (server.retiring()) move_some(now, server);
+  if (server.retiring()) return move_some(now, server);
+  if (server.entry.in_other_zone && links_.room_at_home()) bring_some_home(now, server);
+}
+
+// They cost bytes between zones, and would be victims of that zone's failure too.
+void SourcePool::bring_some_home(Time now, const ServerLinks::Server& from) {
+  std::size_t moves = 1 + from.streams.size() / kMovingOneIn;
+  for (const StreamId tap : from.streams) {
+    const StreamId stream = stream_of_tap_.at(tap);
+    Source& source = *sources_.at(stream);
+    if (!source.started() || source.trial.server != nullptr || now < source.stays_away_until)
+      continue;
+    source.stays_away_until = now + promise::kRecovery;
+    if (source.starving_since == kNever) source.starved_on.clear();
+    ServerLinks::Server* server = pick(now, source, Demand::kNew);
+    if (server != nullptr && !server->entry.in_other_zone && !server->retiring())
+      ask(now, stream, source, server, Demand::kNew);
+    if (--moves == 0) return;
+  }
 }
 
 void SourcePool::move_some(Time now, const ServerLinks::Server& from) {

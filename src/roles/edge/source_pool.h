@@ -6,14 +6,15 @@
 
 #include "protocol/stream_link/kept_slots.h"
 #include "roles/edge/denial.h"
+#include "roles/edge/edge_stats.h"
 #include "roles/edge/schedule.h"
 #include "roles/edge/server_links.h"
 
 namespace convoy {
 
 // Gives each of the edge's streams a source: finds a slot, passes on rate orders, and moves the
-// source with no gap off a server that drains, or cannot read the lecture. Never calls its listener
-// from open, pace or close.
+// source with no gap off a server that drains, cannot read the lecture, or is needlessly in another
+// zone. Never calls its listener from open, pace or close.
 class SourcePool : ServerLinks::Listener {
  public:
   class Listener {
@@ -66,6 +67,7 @@ class SourcePool : ServerLinks::Listener {
   // Its server both speaks and listens, or it needs none any more.
   bool in_touch(Time now, StreamId stream) const;
   const ServerLinks& links() const { return links_; }
+  void describe(EdgeStats& stats) const;
   void drop_links(Time now) { links_.drop_all(now); }
   Time poll(Time now);
 
@@ -79,6 +81,7 @@ class SourcePool : ServerLinks::Listener {
     Request request;
     Frame next = 0;
     Time yields_until;
+    Time stays_away_until = Time::min();  // After a try to bring it into this edge's zone.
     Tap active;  // Until the stream starts, one that is slow and that the trial may overtake.
     Tap trial;
     std::vector<LinkId> tried;
@@ -108,13 +111,15 @@ class SourcePool : ServerLinks::Listener {
   static void note_starved(Source& source, const Tap& tap);
   void take_starving(Time now, StreamId tap);
   void adopt_trial(Time now, StreamId stream, Source& source);
-  std::vector<LinkId> ruled_out(const Source& source, Demand demand) const;
+  ServerLinks::Server* pick(Time now, const Source& source, Demand demand);
+  void ask(Time now, StreamId stream, Source& source, ServerLinks::Server* server, Demand demand);
   bool try_server(Time now, StreamId stream, Source& source);
   void tend_opening(Time now, StreamId stream);
   Denial lack_of_room() const;
   void close_tap(Tap& tap);
   void owe_pace(StreamId stream, Source& source);
   void move_some(Time now, const ServerLinks::Server& from);
+  void bring_some_home(Time now, const ServerLinks::Server& from);
 
   ServerLinks links_;
   Listener& listener_;
@@ -127,6 +132,8 @@ class SourcePool : ServerLinks::Listener {
   stream_link::KeptSlots kept_;
   std::map<LinkId, std::pair<Time, std::uint64_t>> left_;
   Time next_opening_round_ = kNever;
+  double seconds_from_other_zones_ = 0;
+  std::uint64_t bytes_from_other_zones_ = 0;
 };
 
 }  // namespace convoy

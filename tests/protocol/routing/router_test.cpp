@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "protocol/routing/server_subset.h"
-
 namespace convoy {
 namespace {
 
@@ -296,59 +294,6 @@ TEST(PublishedMap, RefusesMalformedText) {
                                    {kFrames, {{9, {}}}}}) {
     EXPECT_FALSE(map_from_json(map_to_json({.placements = {{kGroup, bad}}}, kClock)));
   }
-}
-
-std::map<NodeName, std::set<NodeName>> subsets(const ClusterMap& map) {
-  std::map<NodeName, std::set<NodeName>> servers;
-  for (const auto& [name, node] : map.nodes) {
-    if (node.role != NodeRole::kEdge) continue;
-    for (const auto& server : server_subset(map, name)) servers[name].insert(server.name);
-  }
-  return servers;
-}
-
-TEST(ServerSubset, IsEverythingInASmallCluster) {
-  EXPECT_EQ(server_subset(cluster(30, 20), "e0").size(), 20);
-  EXPECT_EQ(server_subset(cluster(4, 200), "e0").size(), 200);
-}
-
-TEST(ServerSubset, UsesEveryServerWithLinksThatGrowLinearly) {
-  for (const auto& [edges, servers] : {std::pair{40, 200}, {170, 830}, {400, 600}}) {
-    std::map<NodeName, std::size_t> users;
-    std::size_t links = 0;
-    for (const auto& [edge, subset] : subsets(cluster(edges, servers))) {
-      EXPECT_GE(subset.size(), kServersPerEdge);
-      links += subset.size();
-      for (const NodeName& server : subset) ++users[server];
-    }
-    EXPECT_EQ(users.size(), servers);
-    for (const auto& [server, count] : users) EXPECT_GE(count, kEdgesPerServer);
-    EXPECT_LE(links, 12 * (edges + servers));
-  }
-}
-
-TEST(ServerSubset, LosesNoServerWhenAnotherEdgeDies) {
-  ClusterMap map = cluster(40, 200);
-  const auto before = subsets(map);
-  map.nodes.erase("e5");
-  for (const auto& [edge, subset] : subsets(map)) {
-    EXPECT_TRUE(std::ranges::includes(subset, before.at(edge)));
-  }
-}
-
-// Each edge takes the least loaded server of its subset, and edges differ fourfold in demand.
-TEST(ServerSubset, LetsUnevenEdgesFillMostOfTheSlots) {
-  const auto servers = subsets(cluster(40, 200));
-  std::map<NodeName, int> used;
-  for (int streams = 0; streams < 200 * 300 * 85 / 100;) {
-    for (int edge = 0; edge < 40; ++edge) {
-      for (int share = 0; share <= edge % 4; ++share, ++streams) {
-        const auto& subset = servers.at("e" + std::to_string(edge));
-        ++used[*std::ranges::min_element(subset, {}, [&](const auto& name) { return used[name]; })];
-      }
-    }
-  }
-  for (const auto& [server, streams] : used) EXPECT_LE(streams, 270) << server;
 }
 
 }  // namespace

@@ -233,5 +233,24 @@ TEST_F(BadCopies, ACachedLectureGoesToTheSameServersUntilTheyFill) {
   for (const auto& [name, server] : servers) EXPECT_LE(server.stats().streams, 21);
 }
 
+TEST_F(BadCopies, ServersShareCachedLecturesOutAsTheClusterFills) {
+  constexpr LectureId kLectures = 100;
+  edges_copy.fetched = true;
+  start_with(8);
+  std::map<LectureId, std::set<std::string>> holders;
+  for (Frame frame = 0; frame < 60'000; frame += 10'000) {
+    for (LectureId turn = 0; turn < kLectures; ++turn) {
+      const auto lecture = static_cast<LectureId>(random_below(world.random(), kLectures));
+      const Client& client =
+          connect({.request = 1, .lecture = lecture, .frame = frame + turn * 90});
+      world.run_for(10ms);
+      holders[lecture].insert(source_of(client));
+    }
+  }
+  std::size_t fetches = 0;
+  for (const auto& [lecture, names] : holders) fetches += names.size();
+  EXPECT_LE(fetches, kLectures * 3 / 2);
+}
+
 }  // namespace
 }  // namespace convoy::testing
