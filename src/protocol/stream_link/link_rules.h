@@ -16,6 +16,13 @@ inline constexpr Duration kTick = 40ms;
 // rests for a beat instead. Each end speaks at least that often.
 inline constexpr int kTicksInBeat = 3;
 inline constexpr Duration kBeat = kTicksInBeat * kTick;
+// A link that carries no stream sleeps. The edge then calls the roll at this interval.
+inline constexpr Duration kRollCallEvery = 5s;
+// Meanwhile the server tells it of each change by one part in so many of its room.
+inline constexpr std::uint64_t kNewsOneIn = 32;
+constexpr bool is_news(std::uint64_t millislots, std::uint64_t told, std::uint64_t room) {
+  return (std::max(millislots, told) - std::min(millislots, told)) * kNewsOneIn > room;
+}
 // What TCP makes of a blackout of 250 ms on a busy link: a tick until it sends, 200 ms until it
 // tries again and fails, and 400 ms until it succeeds.
 inline constexpr Duration kBlackoutSilence = 680ms;

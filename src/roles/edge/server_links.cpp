@@ -7,6 +7,7 @@
 
 #include "base/core/promises.h"
 #include "protocol/routing/hashing.h"
+#include "protocol/routing/server_subset.h"
 
 namespace convoy {
 namespace {
@@ -22,7 +23,12 @@ constexpr Duration kLongestBackOff = 1s;
 constexpr double kHeavyOverMean = 1.25;
 constexpr double kLightLoad = 0.2;
 // Slots are scarce once newcomers may have under one in this many.
-constexpr std::uint64_t kScarceOneIn = 16;
+// Sleeping links cannot hide that many.
+constexpr std::uint64_t kScarceOneIn = kNewsOneIn / 2;
+// A link that is awake costs as much as dozens of streams. So an edge spreads its streams over a
+// few servers, and then over one for each so many streams.
+constexpr std::size_t kFewServers = 4;
+constexpr std::size_t kStreamsForALink = 32;
 
 // Rendezvous hashing, from 0 to 1.
 double cached_rank(LectureId lecture, const std::string& server) {
@@ -38,6 +44,8 @@ Duration longest_healthy_silence(const ServerLinks::Server& server) {
 void ServerLinks::Tally::add(const Server& server) {
   if (!server.usable() || server.retiring()) return;
   ++servers;
+  in_use += server.streams.empty() ? 0 : 1;
+  streams += server.streams.size();
   used_millislots += server.used_millislots;
   total_millislots += server.total_millislots;
   millislots_for_newcomers += server.millislots_for_newcomers();
@@ -52,6 +60,10 @@ double ServerLinks::Tally::heavy_load() const {
   return std::max(kLightLoad, kHeavyOverMean * used_millislots / total_millislots);
 }
 
+bool ServerLinks::Tally::enough_in_use() const {
+  return in_use >= std::max(kFewServers, streams / kStreamsForALink);
+}
+
 ServerLinks::Tally ServerLinks::tally(bool in_other_zones) const {
   Tally tally;
   for (const auto& [address, server] : servers_) {
@@ -61,9 +73,9 @@ ServerLinks::Tally ServerLinks::tally(bool in_other_zones) const {
 }
 
 bool ServerLinks::suspect(Time now, const Server& server) const {
+  const bool unheard = server.heard < (server.asleep ? doubted_ : network_.read_until(now) - kBeat);
   // A delay that all servers share does not end for all in the same moment.
-  return now < server.silence_ended + kTick || network_.read_until(now) - server.heard > kBeat ||
-         overdue(now, server);
+  return unheard || now < server.silence_ended + kTick || overdue(now, server);
 }
 
 bool ServerLinks::overdue(Time now, const Server& server) const {
@@ -71,7 +83,8 @@ bool ServerLinks::overdue(Time now, const Server& server) const {
   const Duration silence = longest_healthy_silence(server);
   // Orders that left after this could have no answer yet.
   const Time answerable = read - server.path.round_trip;
-  return read - silence > server.heard || answerable - silence > server.owes_since ||
+  return (!server.asleep && read - silence > server.heard) ||
+         answerable - silence > server.owes_since ||
          answerable - kSuspectAfter > server.owes_answer_since;
 }
 
@@ -79,9 +92,9 @@ ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Deman
                                        const std::vector<LinkId>& except,
                                        std::optional<LectureId> cached) {
   Server* best = nullptr;
-  std::tuple<bool, bool, bool, bool, double> best_rank;
-  const double heavy_at_home = tally(false).heavy_load();
-  const double heavy_away = tally(true).heavy_load();
+  std::tuple<bool, bool, bool, bool, bool, double> best_rank;
+  const Tally inside = tally(false);
+  const Tally outside = tally(true);
   for (auto& [address, server] : servers_) {
     if (!has_room(server, millislots, demand) ||
         std::ranges::find(except, server.link) != except.end()) {
@@ -90,8 +103,10 @@ ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Deman
     // A retiring server is the last resort: better it than a refusal.
     const double load = static_cast<double>(server.used_millislots) / server.total_millislots;
     const bool away = server.entry.in_other_zone;
-    const bool heavy = load >= (away ? heavy_away : heavy_at_home);
-    const std::tuple rank(suspect(now, server), server.retiring(), away, heavy,
+    const Tally& peers = away ? outside : inside;
+    const bool heavy = load >= peers.heavy_load();
+    const bool needless = !cached && !heavy && server.streams.empty() && peers.enough_in_use();
+    const std::tuple rank(suspect(now, server), server.retiring(), away, heavy, needless,
                           cached && !heavy ? cached_rank(*cached, server.entry.name) : load);
     if (best == nullptr || rank < best_rank) {
       best = &server;
@@ -188,6 +203,7 @@ void ServerLinks::review_reserve(Time now) {
   answering_ =
       std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.answering; });
   home_ = tally(false);
+  scarce_ = home_.scarce() && tally(true).scarce();
 }
 
 Duration ServerLinks::round_trip() const {
@@ -231,24 +247,73 @@ void ServerLinks::drop_all(Time now) {
 }
 
 Time ServerLinks::poll(Time now) {
-  if (now >= next_round_) {
-    next_round_ = now + kRound;
-    if (revision_ != directory_.revision()) follow_directory();
-    unheard_since_ = kNever;
-    for (auto& [address, server] : servers_) {
-      tend(now, server);
-      if (server.answering) unheard_since_ = std::min(unheard_since_, server.next_beat - kBeat);
-    }
-    std::erase_if(servers_,
-                  [](const auto& entry) { return !entry.second.listed && entry.second.link == 0; });
-    review_reserve(now);
-  }
+  if (now >= next_round_) make_round(now);
   if (std::exchange(any_urgent_, false)) {
     for (auto& [address, server] : servers_) {
       if (server.urgent && server.answering) send_orders(now, server);
     }
   }
-  return next_round_;
+  const bool may_sleep = !watched_ && revision_ == directory_.revision();
+  return may_sleep ? std::max(next_round_, sleeps_until_) : next_round_;
+}
+
+void ServerLinks::make_round(Time now) {
+  next_round_ = now + kRound;
+  if (revision_ != directory_.revision()) follow_directory();
+  if (now >= next_roll_call_) call_roll(now);
+  choose_lookout();
+  const std::uint64_t promised = listener_.millislots_to_keep(now);
+  unheard_since_ = kNever;
+  sleeps_until_ = next_roll_call_;
+  for (auto& [address, server] : servers_) {
+    tend(now, server, promised);
+    if (server.answering && (!server.asleep || is_needed(server)))
+      unheard_since_ = std::min(unheard_since_, server.next_beat - kBeat);
+    sleeps_until_ = std::min(sleeps_until_, next_chore(server));
+  }
+  std::erase_if(servers_,
+                [](const auto& entry) { return !entry.second.listed && entry.second.link == 0; });
+  review_reserve(now);
+  for (const auto& [address, orphans] : orphaned_)
+    sleeps_until_ = std::min(sleeps_until_, orphans.first);
+}
+
+void ServerLinks::choose_lookout() {
+  lookout_ = 0;
+  if (!watched_ || std::ranges::any_of(
+                       servers_, [](const auto& entry) { return !entry.second.streams.empty(); }))
+    return;
+  const auto first =
+      std::ranges::find_if(servers_, [](const auto& entry) { return entry.second.answering; });
+  if (first != servers_.end()) lookout_ = first->second.link;
+}
+
+bool ServerLinks::is_needed(const Server& server) const {
+  return !server.streams.empty() || scarce_ || server.link == lookout_;
+}
+
+Time ServerLinks::next_chore(const Server& server) const {
+  if (server.link == 0) return server.next_dial;
+  if (!server.answering) return server.heard + kDialDeadline;
+  return server.asleep && server.awaited == kNever && !is_needed(server) ? kNever : next_round_;
+}
+
+void ServerLinks::call_roll(Time now) {
+  next_roll_call_ = now + kRollCallEvery;
+  for (auto& [address, server] : servers_) {
+    if (server.asleep) hurry(server);
+  }
+}
+
+void ServerLinks::doubt_sleepers(Time now) {
+  // The last doubt is settled only by then, and a crowded machine must not be given more to do.
+  if (now < doubted_ + kServerSilence) return;
+  doubted_ = now;
+  call_roll(now);
+  // If they have failed with the overdue one, they are given up with it.
+  for (auto& [address, server] : servers_) {
+    if (server.asleep) server.owes_since = std::min(server.owes_since, now - kBeat - kTick);
+  }
 }
 
 void ServerLinks::follow_directory() {
@@ -261,29 +326,33 @@ void ServerLinks::follow_directory() {
   }
 }
 
-void ServerLinks::tend(Time now, Server& server) {
+void ServerLinks::tend(Time now, Server& server, std::uint64_t promised) {
   // Orders leave at the end of the turn that stamps them, which on a starved edge is much later.
   if (server.awaited < now) server.owes_since = std::min(server.owes_since, now);
   if (server.asked < now) server.owes_answer_since = std::min(server.owes_answer_since, now);
-  const Duration out_of_touch =
-      network_.read_until(now) - server.in_touch() -
-      (server.answering && (congested_ || server.congested) ? kCongestedSilence : 0s);
+  if (server.answering && overdue(now, server)) doubt_sleepers(now);
+  const Time read = network_.read_until(now);
+  const Duration silence =
+      kServerSilence + (congested_ || server.congested ? kCongestedSilence : 0s);
   // A server whose frames come is kept, however late its echo. A deaf one stops by itself, and its
   // silence then counts from when it last listened.
-  const bool quiet = network_.read_until(now) - server.heard > longest_healthy_silence(server);
+  const bool quiet = server.asleep || read - server.heard > longest_healthy_silence(server);
   if (server.link == 0) {
     if (!server.listed || now < server.next_dial) return;
     server.link = network_.dial_for_video(server.entry.address, *this);
     server.heard = now;
     by_link_[server.link] = &server;
-  } else if (quiet && out_of_touch > (server.answering ? kServerSilence : kDialDeadline)) {
+  } else if (quiet && read - (server.answering ? silence : kDialDeadline) > server.in_touch()) {
     lose(now, server, "it fell silent");
   } else if (!server.listed && server.streams.empty() && answering() > 1) {
     server.answering = false;
     review_reserve(now);
     lose(now, server, "it left the map");
   } else if (server.answering && now >= server.next_beat) {
-    send_orders(now, server);
+    // The server adds up the promises of several edges.
+    const bool news = is_news(share_of(promised, server), server.promised_by_this_edge,
+                              server.total_millislots / kEdgesPerServer);
+    if (!server.asleep || is_needed(server) || news) send_orders(now, server);
   }
 }
 
@@ -291,11 +360,15 @@ void ServerLinks::send_orders(Time now, Server& server) {
   listener_.before_orders(now, server);
   server.orders.set_sent_micros(now.time_since_epoch().count());
   server.orders.set_congested(congested_);
+  server.promised_by_this_edge = share_of(listener_.millislots_to_keep(now), server);
+  server.orders.set_promised_millislots(server.promised_by_this_edge);
+  server.orders.set_may_sleep(!is_needed(server));
   server.awaited = std::min(server.awaited, now);
-  if (!server.orders.open().empty() && server.asked == kNever) {
-    server.asked = now;
+  const bool opens = !server.orders.open().empty();
+  if (opens && server.asked == kNever)
     server.path = network_.path(server.link).value_or(server.path);
-  }
+  if (opens || server.asleep) server.asked = std::min(server.asked, now);
+  sleeps_until_ = now;
   network_.send(server.link, Encoding::kBinary, make_bytes(server.orders.SerializeAsString()));
   server.orders.Clear();
   server.urgent = false;
@@ -306,17 +379,18 @@ void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
   Server& server = *by_link_.at(link);
   if (!reader_.read(message)) return lose(now, server, "it sent a malformed delivery");
   const Delivery& delivery = reader_.rest();
-  const bool was_silent = now - server.heard > longest_healthy_silence(server);
+  const bool was_silent = !server.asleep && now - server.heard > longest_healthy_silence(server);
   if (was_silent) server.silence_ended = now;
   // After a blackout the echo comes last, behind all that was held up.
   if (was_silent && server.owes_since != kNever) {
     server.owes_since += now - std::max(server.heard, server.owes_since);
   }
-  server.heard = last_heard_ = now;
+  server.heard = last_heard_ = sleeps_until_ = now;
+  server.asleep = delivery.asleep();
   server.next_within = std::min<Duration>(delivery.next_us() * 1us, kBeat);
   // A beat that cannot wait for the next delivery goes now. So those of all edges reach the server
   // together, and it need not wake for each.
-  if (server.next_beat + kRound < now + server.next_within) hurry(server);
+  if (!server.asleep && server.next_beat + kRound < now + server.next_within) hurry(server);
   if (delivery.has_clock_us())
     servers_clock_offset_ = Duration(delivery.clock_us()) - now.time_since_epoch();
   // Any newer echo shows that it hears, however long its deliveries take to come.
@@ -362,6 +436,8 @@ void ServerLinks::lose(Time now, Server& server, const char* why) {
     review_reserve(now);
   }
   server.awaited = server.owes_since = server.asked = server.owes_answer_since = kNever;
+  server.asleep = false;
+  sleeps_until_ = now;
   server.orders.Clear();
   server.back_off = std::clamp(server.back_off * 2, kFirstBackOff, kLongestBackOff);
   server.next_dial = now + random_between(random_, server.back_off / 2, server.back_off);

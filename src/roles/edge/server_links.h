@@ -14,6 +14,9 @@
 namespace convoy {
 
 // Keeps a warm link to each stream server of this edge's subset, and notices when one fails.
+//
+// Links that the edge has no use for sleep, and may have failed unseen. So when one server is
+// overdue, all those are asked for a sign of life, and get no stream until they have given it.
 class ServerLinks : public VideoLinkHandler {
  public:
   struct Server {
@@ -21,11 +24,12 @@ class ServerLinks : public VideoLinkHandler {
     LinkId link = 0;
     bool listed = true;
     bool answering = false;
+    bool asleep = false;  // By its last word. It then owes nothing but answers.
     Time heard;
     Duration next_within{};    // By its own word, from `heard` to its next delivery.
     Time awaited = kNever;     // The stamp of orders that the server has not yet echoed.
     Time owes_since = kNever;  // By then those orders had left this process.
-    // The same two for orders that open a stream, whose answer waits for no beat.
+    // The same two for orders that open a stream or find it asleep, whose answer waits for no beat.
     Time asked = kNever;
     Time owes_answer_since = kNever;
     Time silence_ended = Time::min();
@@ -38,7 +42,8 @@ class ServerLinks : public VideoLinkHandler {
     std::uint64_t total_millislots = 0;
     std::uint64_t margin_millislots = 0;
     std::uint64_t promised_millislots = 0;
-    double newcomer_level = 0;  // The share of its room that new demand may fill.
+    std::uint64_t promised_by_this_edge = 0;  // As last sent.
+    double newcomer_level = 0;                // The share of its room that new demand may fill.
     wire::Shortage tightest = wire::Shortage::kSlots;
     bool congested = false;
     bool guarded = false;
@@ -56,7 +61,7 @@ class ServerLinks : public VideoLinkHandler {
       return room - std::min(taken_millislots(), room);
     }
     // Until when it is known to have both spoken and listened.
-    Time in_touch() const { return std::min(heard, owes_since); }
+    Time in_touch() const { return asleep ? owes_since : std::min(heard, owes_since); }
   };
 
   class Listener {
@@ -65,6 +70,8 @@ class ServerLinks : public VideoLinkHandler {
     virtual void on_delivery(Time now, Server& server, const stream_link::Delivery& delivery,
                              std::span<const stream_link::RunOfSlices> runs) = 0;
     virtual void on_server_lost(Time now, const std::set<StreamId>& streams) = 0;
+    // What the servers should keep from newcomers, between them.
+    virtual std::uint64_t millislots_to_keep(Time now) = 0;
     // The last chance to add to `server.orders` before they are sent.
     virtual void before_orders(Time now, Server& server) = 0;
   };
@@ -98,21 +105,23 @@ class ServerLinks : public VideoLinkHandler {
   // The servers of this edge's zone have more room than its newcomers will soon need.
   bool room_at_home() const { return !home_.scarce(); }
   std::size_t streams_from_other_zones() const;
-  // The part of this edge's promises that a server is to keep.
-  std::uint64_t share_of(std::uint64_t promised, const Server& server) const;
   // What limits most of the servers.
   wire::Shortage tightest() const;
   std::vector<LinkId> guarded() const;
   // A server has just failed, and the others cannot take all that it carried.
   bool short_for_victims(Time now) const { return now < short_until_; }
   void set_congested(bool congested) { congested_ = congested; }
+  // An edge with viewers keeps a link awake, to notice in time that it is cut off.
+  void set_watched(bool has_viewers) { watched_ = has_viewers; }
   // As a director has told this edge, or failing that a server.
   Duration cluster_clock(Time now) const;
   // The latest delivery from any server.
   Time last_heard() const { return last_heard_; }
-  // When the server that has gone longest without orders was last sent some, or kNever.
+  // When the waking server that has gone longest without orders was last sent some, or kNever.
   Time unheard_since() const { return unheard_since_; }
   void hurry(Server& server);
+  // For when a server is overdue.
+  void doubt_sleepers(Time now);
   void drop_all(Time now);
   Time poll(Time now);
 
@@ -123,6 +132,8 @@ class ServerLinks : public VideoLinkHandler {
   // Sums over servers that take new streams.
   struct Tally {
     std::size_t servers = 0;
+    std::size_t in_use = 0;   // By this edge,
+    std::size_t streams = 0;  // for so many streams.
     std::uint64_t used_millislots = 0;
     std::uint64_t total_millislots = 0;
     std::uint64_t millislots_for_newcomers = 0;
@@ -131,6 +142,7 @@ class ServerLinks : public VideoLinkHandler {
     bool scarce() const;
     // Above this, a server is picked for no reason but its load.
     double heavy_load() const;
+    bool enough_in_use() const;
   };
 
   // Of those in other zones, or of those in this one.
@@ -138,7 +150,15 @@ class ServerLinks : public VideoLinkHandler {
   void follow_directory();
   bool orphans_fit() const;
   void review_reserve(Time now);
-  void tend(Time now, Server& server);
+  // The part of this edge's promises that a server is to keep.
+  std::uint64_t share_of(std::uint64_t promised, const Server& server) const;
+  void make_round(Time now);
+  void choose_lookout();
+  bool is_needed(const Server& server) const;
+  // When it next needs a round, if that is not every round.
+  Time next_chore(const Server& server) const;
+  void call_roll(Time now);
+  void tend(Time now, Server& server, std::uint64_t promised);
   void send_orders(Time now, Server& server);
   void lose(Time now, Server& server, const char* why);
 
@@ -161,6 +181,12 @@ class ServerLinks : public VideoLinkHandler {
   std::optional<Duration> servers_clock_offset_;
   Time unheard_since_ = kNever;
   Time next_round_;
+  Time sleeps_until_;  // No round is needed before.
+  Time next_roll_call_;
+  Time doubted_ = Time::min();
+  bool scarce_ = false;  // So all servers' figures must be fresh.
+  bool watched_ = false;
+  LinkId lookout_ = 0;  // Kept awake while the edge has viewers and no stream.
   bool any_urgent_ = false;
 };
 

@@ -172,6 +172,7 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
   const bool unanswered = tap.server != nullptr && links_.overdue(now, *tap.server);
   if (now < source.request.deadline) {
     if (tap.server != nullptr && !unanswered) return;
+    if (unanswered) links_.doubt_sleepers(now);
     // Other edges may have filled many of those that seem to have room. Within a tick all say so.
     if (try_server(now, stream, source)) return;
     source.met_no_room |= !unanswered;
@@ -351,14 +352,17 @@ void SourcePool::on_server_lost(Time now, const std::set<StreamId>& taps) {
   }
 }
 
-// Rate orders ride on the next message. The wait shifts the server by a few milliseconds at most,
-// and viewers follow the edge's schedule, not the server's.
-void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
+std::uint64_t SourcePool::millislots_to_keep(Time now) {
   kept_.expire(now);
   std::erase_if(left_, [now](const auto& entry) { return entry.second.first <= now; });
   std::uint64_t promised = promised_millislots_ + kept_.millislots();
   for (const auto& [viewer, left] : left_) promised += left.second;
-  server.orders.set_promised_millislots(links_.share_of(promised, server));
+  return promised;
+}
+
+// Rate orders ride on the next message. The wait shifts the server by a few milliseconds at most,
+// and viewers follow the edge's schedule, not the server's.
+void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
   std::erase_if(owed_paces_, [&](StreamId stream) {
     const auto found = sources_.find(stream);
     if (found == sources_.end() || !found->second->pace_owed) return true;

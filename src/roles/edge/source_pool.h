@@ -64,6 +64,7 @@ class SourcePool : ServerLinks::Listener {
   }
   void stop_keeping(LinkId viewer) { left_.erase(viewer); }
   void set_congested(bool congested) { links_.set_congested(congested); }
+  void set_watched(bool has_viewers) { links_.set_watched(has_viewers); }
   // Its server both speaks and listens, or it needs none any more.
   bool in_touch(Time now, StreamId stream) const;
   const ServerLinks& links() const { return links_; }
@@ -100,6 +101,7 @@ class SourcePool : ServerLinks::Listener {
   void on_delivery(Time now, ServerLinks::Server& server, const stream_link::Delivery& delivery,
                    std::span<const stream_link::RunOfSlices> runs) override;
   void on_server_lost(Time now, const std::set<StreamId>& taps) override;
+  std::uint64_t millislots_to_keep(Time now) override;
   void before_orders(Time now, ServerLinks::Server& server) override;
 
   void relieve(Time now, const ServerLinks::Server& server, double share);

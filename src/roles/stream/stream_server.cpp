@@ -56,7 +56,7 @@ double StreamServer::stream_seconds_of(LectureId lecture) const {
 
 void StreamServer::on_open(Time now, LinkId link) {
   drop_edges_after_stall(now);
-  if (edges_.empty()) next_tick_ = now + kTick;
+  wake(now);
   end_rest(now);
   kept_.expire(now);
   auto& edge = *edges_.try_emplace(link, Room(network_, nullptr, kTolerance)).first;
@@ -74,7 +74,11 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
     drop_edge(now, found);
     return;
   }
-  EdgeLink& edge = found->second;
+  obey(now, *found);
+}
+
+void StreamServer::obey(Time now, Edges::value_type& from) {
+  EdgeLink& edge = from.second;
   // Orders that were held up must not set their streams back, which would come out of the lead.
   const Duration since_last(orders_.sent_micros() - edge.sent_micros);
   edge.orders_due =
@@ -101,7 +105,13 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
     stream->second.rate =
         stream->second.nominal_rate * (1 + std::clamp(pace.drift(), -kMaxDrift, kMaxDrift));
   }
-  if (!answer) return;
+  const bool was_asleep = std::exchange(
+      edge.asleep, orders_.may_sleep() && edge.streams.empty() && !edge.way.troubled());
+  if (!edge.asleep) wake(now);
+  if (!answer) {
+    if (was_asleep || edge.asleep) ship(now, from, describe(now), std::make_shared<Shipment>());
+    return;
+  }
   // A first frame does not wait for the tick.
   for (const Open& request : orders_.open()) {
     const auto stream = edge.streams.find(request.stream());
@@ -111,7 +121,7 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
   }
   // Other edges should hear soon that it is full.
   if (!answer->delivery.refused().empty()) end_rest(now);
-  ship(now, *found, describe(now), answer);
+  ship(now, from, describe(now), answer);
   if (!under_way_.empty()) end_rest(now);  // Its readers may have had nothing yet.
 }
 
@@ -129,16 +139,29 @@ void StreamServer::disown(LinkId link) {
 Time StreamServer::poll(Time now) {
   settle(now);
   drop_edges_after_stall(now);
-  if (edges_.empty()) return kNever;
-  if (now < next_turn()) return next_turn();
+  if (edges_.empty()) {
+    asleep_ = true;
+    return kNever;
+  }
+  if (now >= next_turn()) {
+    take_turn(now);
+  } else if (asleep_) {
+    ship_to_all(now);
+  }
+  return next_turn();
+}
+
+void StreamServer::take_turn(Time now) {
   review_room(now);
   opened_this_turn_ = 0;
   ticks_ += 1 + resting_ticks_;
   next_tick_ += kTick * ((now - next_tick_) / kTick + 1);
   for (auto edge = edges_.begin(); edge != edges_.end();) {
     const bool congested = edge->second.congested || room_.congested(now);
-    if (network_.read_until(now) - edge->second.heard >
-        kEdgeSilence + (congested ? kCongestedSilence : 0s)) {
+    const Duration limit = edge->second.asleep
+                               ? 2 * kRollCallEvery
+                               : kEdgeSilence + (congested ? kCongestedSilence : 0s);
+    if (network_.read_until(now) - edge->second.heard > limit) {
       spdlog::warn("an edge fell silent: freeing its {} streams", edge->second.streams.size());
       edge = drop_edge(now, edge);
     } else {
@@ -146,8 +169,15 @@ Time StreamServer::poll(Time now) {
     }
   }
   resting_ticks_ = !std::exchange(restless_, false) && can_rest(now) ? kTicksInBeat - 1 : 0;
+  asleep_ = can_sleep();
+  if (asleep_) next_tick_ = now + kRollCallEvery;
+  ship_to_all(now);
+}
+
+void StreamServer::ship_to_all(Time now) {
   const Delivery description = describe(now);
   for (auto& edge : edges_) {
+    if (edge.second.asleep && !has_news(edge.second, description)) continue;
     auto shipment = std::make_shared<Shipment>();
     shipment->items.reserve(edge.second.streams.size());
     for (auto& [id, stream] : edge.second.streams) {
@@ -155,7 +185,27 @@ Time StreamServer::poll(Time now) {
     }
     ship(now, edge, description, std::move(shipment));
   }
-  return next_turn();
+}
+
+bool StreamServer::has_news(const EdgeLink& edge, const Delivery& description) const {
+  const Delivery& told = edge.told;
+  const std::uint64_t room = description.total_millislots();
+  return is_news(description.used_millislots(), told.used_millislots(), room) ||
+         is_news(description.promised_millislots(), told.promised_millislots(), room) ||
+         is_news(room, told.total_millislots(), room) || description.unready() != told.unready() ||
+         description.empty() != told.empty() || description.has_clock_us() != told.has_clock_us() ||
+         (guard(edge) != Shortage::kNone) != told.guarded();
+}
+
+bool StreamServer::can_sleep() const {
+  return !room_.troubled() && kept_.millislots() == 0 &&
+         std::ranges::all_of(edges_, [](const auto& entry) { return entry.second.asleep; });
+}
+
+void StreamServer::wake(Time now) {
+  if (!std::exchange(asleep_, false)) return;
+  next_tick_ = now + kTick;
+  resting_ticks_ = 0;
 }
 
 // A beat's work then takes no longer than a full server's tick, and is about a delivery for each
@@ -163,6 +213,7 @@ Time StreamServer::poll(Time now) {
 bool StreamServer::can_rest(Time now) const {
   const auto calm = [now](const Edges::value_type& entry) {
     const EdgeLink& edge = entry.second;
+    if (edge.asleep) return true;
     return edge.work.bytes * to_seconds(kBeat) < kMostBytesInBeat && now - edge.heard < 2 * kBeat &&
            !edge.way.congested(now);
   };
@@ -198,7 +249,7 @@ void StreamServer::review_room(Time now) {
   }
   const bool late = now - next_turn() > kTick / 2 ||
                     (!under_way_.empty() && now - under_way_.front()->decided > kTick / 2);
-  if (!room_.look(now, {work_, stats_.frames, late})) return;
+  if (!room_.look(now, {work_, stats_.frames, late && !asleep_})) return;
   const double share = excess(room_, work_);
   if (share == 0) return;
   spdlog::warn("the {} cannot carry this server's {} streams: shedding {:.0f}%",
@@ -214,10 +265,12 @@ Shortage StreamServer::guard(const EdgeLink& edge) const {
 // After a shorter stall only they know: one that was paused too is still waiting, and one that gave
 // up has reset its link.
 void StreamServer::drop_edges_after_stall(Time now) {
-  if (edges_.empty() || now - next_tick_ <= kEdgeSilence) return;
+  if (asleep_ || now - next_tick_ <= kEdgeSilence) return;
   spdlog::warn("this process stalled for {:.1f} s: dropping {} streams",
                to_seconds(now - next_tick_), stats_.streams);
-  while (!edges_.empty()) drop_edge(now, edges_.begin());
+  next_tick_ = now;
+  for (auto edge = edges_.begin(); edge != edges_.end();)
+    edge = edge->second.asleep ? std::next(edge) : drop_edge(now, edge);
 }
 
 StreamServer::Edges::iterator StreamServer::drop_edge(Time now, Edges::iterator edge) {
@@ -226,6 +279,7 @@ StreamServer::Edges::iterator StreamServer::drop_edge(Time now, Edges::iterator 
   for (const auto& [id, stream] : edge->second.streams) release(edge->second, stream);
   // Its viewers will ask other edges for these.
   kept_.keep(now, used - stats_.used_millislots + edge->second.promised_millislots);
+  wake(now);
   end_rest(now);
   const auto next = edges_.erase(edge);
   stats_.edges = edges_.size();
@@ -378,11 +432,13 @@ void StreamServer::ship(Time now, Edges::value_type& to, const Delivery& descrip
   Delivery& delivery = shipment->delivery;
   delivery.MergeFrom(description);
   delivery.set_sent_micros(edge.sent_micros);
-  delivery.set_next_us(std::max<Duration>(next_turn() - now, 0s) / 1us);
+  delivery.set_asleep(edge.asleep);
+  if (!edge.asleep) delivery.set_next_us(std::max<Duration>(next_turn() - now, 0s) / 1us);
   delivery.set_guarded(guard(edge) != Shortage::kNone);
   if (delivery.guarded()) delivery.set_tightest(static_cast<std::uint32_t>(guard(edge)));
   delivery.set_congested(room_.congested(now) || edge.way.congested(now));
   delivery.set_shed_share(std::exchange(edge.shed_share, 0));
+  if (edge.asleep) edge.told = delivery;
   packer_(under_way_.emplace_back(std::move(shipment)));
   settle(now);
 }

@@ -96,10 +96,19 @@ class StreamServer : public LinkHandler, public Actor {
     std::uint64_t promised_millislots = 0;
     bool congested = false;
     double shed_share = 0;  // Not yet told.
+    bool asleep = false;
+    stream_link::Delivery told;  // Last, while it was asleep.
   };
   using Edges = std::map<LinkId, EdgeLink>;
 
   Time next_turn() const { return next_tick_ + resting_ticks_ * stream_link::kTick; }
+  void obey(Time now, Edges::value_type& from);
+  void take_turn(Time now);
+  // To each edge that is awake, or that has news to hear.
+  void ship_to_all(Time now);
+  bool has_news(const EdgeLink& edge, const stream_link::Delivery& description) const;
+  bool can_sleep() const;
+  void wake(Time now);
   bool can_rest(Time now) const;
   void end_rest(Time now);
   void drop_edges_after_stall(Time now);
@@ -135,6 +144,7 @@ class StreamServer : public LinkHandler, public Actor {
   Time next_tick_;
   std::uint64_t ticks_ = 0;
   int resting_ticks_ = 0;  // So many from `next_tick_` on are left out.
+  bool asleep_ = true;     // All its links are, so its turns are a roll call apart.
   bool restless_ = false;  // Something has been pressing since the last turn began.
   int opened_this_turn_ = 0;
   StreamServerStats stats_;
