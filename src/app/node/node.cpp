@@ -20,6 +20,7 @@ namespace {
 constexpr Duration kGatherTime = 2ms;
 
 constexpr Duration kReviewPeriod = 100ms;
+constexpr int kIdleReviewPeriods = 10;
 // A stall this long uses up the rate promise's margin.
 constexpr Duration kNotableStall = 100ms;
 // Even an empty node waits until the map that leaves it out has reached everyone.
@@ -118,7 +119,7 @@ void Node::run() {
   const NodeConfig& at = context_.addresses;
   spdlog::info("{} {} listens on {} as {}, with its admin port on {}", at.role, context_.name,
                at.listen, at.advertise, at.admin_listen);
-  next_review_ = net::EventLoop::now();
+  next_review_ = review_by_ = net::EventLoop::now();
   loop_.run();
   spdlog::info("stopped");
 }
@@ -148,8 +149,8 @@ std::optional<std::string> Node::obstacle() {
 }
 
 Time Node::poll(Time now) {
-  if (now < next_review_) return next_review_;
-  const Duration stall = now - next_review_;
+  if (now < next_review_) return review_by_;
+  const Duration stall = now - review_by_;
   longest_stall_ = std::max(longest_stall_, stall);
   if (stall > kNotableStall) spdlog::warn("the process stalled for {} ms", stall / 1ms);
 
@@ -159,7 +160,10 @@ Time Node::poll(Time now) {
   }
   service_->describe(condition_);
   if (drain_began_) watch_drain(now - *drain_began_);
-  return next_review_ = now + kReviewPeriod;
+  next_review_ = now + kReviewPeriod;
+  // An idle node is reviewed when something else wakes it, as each beat to the director does.
+  const bool idle = condition_.obstacle.empty() && service_->load() == 0;
+  return review_by_ = idle ? now + kIdleReviewPeriods * kReviewPeriod : next_review_;
 }
 
 net::HttpResponse Node::serve_admin(const net::HttpRequest& request) {

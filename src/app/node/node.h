@@ -33,6 +33,7 @@ class Node final : private Actor {
   std::unique_ptr<Service> service_;
   Time started_;
   Time next_review_{};
+  Time review_by_;
   Duration longest_stall_{};
   std::optional<Time> drain_began_;
 };

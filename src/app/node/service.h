@@ -31,7 +31,7 @@ class Service {
  public:
   virtual ~Service() = default;
 
-  // What keeps it from serving, or nothing. Asked ten times a second.
+  // What keeps it from serving, or nothing. Asked up to ten times a second.
   virtual std::optional<std::string> obstacle() = 0;
   // Adds the role's own facts to what operators are told.
   virtual void describe(Condition& /*condition*/) {}

@@ -42,6 +42,8 @@ Time Connections::poll(Time now) {
                                handovers_.poll(now, admission_.room().in_doubt()),
                                recovery_.poll(now, network_.read_until(now))});
   const Time table = table_.poll(now);
+  // With nobody here, the others can do their rounds whenever the process wakes anyway.
+  if (viewers_.empty() && !admission_.room().troubled()) return std::min(table, next_round_);
   // A source lost inside that poll has begun a gathering.
   return std::min(
       {early, table, sender_.pacer().poll(now), plays_.next_look(), recovery_.next_round()});
@@ -58,7 +60,7 @@ bool Connections::stalled(Time now) const {
 void Connections::notice_stall(Time now) {
   if (!stalled(now)) return;
   spdlog::warn("this process stalled for {:.1f} s: detaching its viewers",
-               to_seconds(now - next_round_));
+               to_seconds(now - std::min(next_round_, table_.sources().links().unheard_since())));
   next_round_ = now;
   sender_.pacer().drop_waiting();
   for (auto& [link, viewer] : viewers_) {
@@ -93,7 +95,8 @@ void Connections::notice_deafness(Time now) {
 
 void Connections::make_rounds(Time now) {
   static const Bytes beat = make_bytes(wire::encode(wire::EdgeMessage(wire::Beat{})));
-  next_round_ = now + kRound;
+  next_round_ = viewers_.empty() ? kNever : now + kRound;
+  table_.sources().set_watched(!viewers_.empty());
   if (++round_ % kRoundsPerSecond == 0) routes_.begin_sweep();
   sender_.set_crowded(admission_.places_taken() >= standbys_from_);
   stats_.fed_viewers = 0;
