@@ -260,7 +260,9 @@ Time ServerLinks::poll(Time now) {
 void ServerLinks::make_round(Time now) {
   next_round_ = now + kRound;
   if (revision_ != directory_.revision()) follow_directory();
-  if (now >= next_roll_call_) call_roll(now);
+  // A server is ready or not by what this edge's library holds.
+  const bool empty = library_.empty();
+  if (std::exchange(library_empty_, empty) != empty || now >= next_roll_call_) call_roll(now);
   choose_lookout();
   const std::uint64_t promised = listener_.millislots_to_keep(now);
   unheard_since_ = kNever;

@@ -186,6 +186,7 @@ class ServerLinks : public VideoLinkHandler {
   Time doubted_ = Time::min();
   bool scarce_ = false;  // So all servers' figures must be fresh.
   bool watched_ = false;
+  bool library_empty_ = true;
   LinkId lookout_ = 0;  // Kept awake while the edge has viewers and no stream.
   bool any_urgent_ = false;
 };
