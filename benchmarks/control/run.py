@@ -4,149 +4,48 @@
 With --viewers, real players fill the edges to three quarters, a third of them on one lecture. The
 director's work follows the edges' shares of their capacity, so few viewers can stand for many.
 
-Each node gets a loopback address of its own. Bytes are TCP payload, read from the kernel by `ss`.
+Bytes are TCP payload, read from the kernel by `ss`.
 A change counts as seen when an edge's /v1/map shows it.
 """
 
 import argparse
 import json
-import os
 import random
-import re
 import shutil
 import signal
-import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
-from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
 
-PORT = 7400
-ADMIN_PORT = PORT + 1000
+from many_nodes import ADMIN_PORT, Cluster, seconds_until
+
 STEADY_SECONDS = 10
 ARRIVAL_SECONDS = 120
 
 
-class Cluster:
-    def __init__(self, convoy: Path, folder: Path, size: int, viewers: int, cleanup: ExitStack) -> None:
-        self.convoy, self.folder, self.viewers, self.cleanup = convoy, folder, viewers, cleanup
-        edges = max(3, size // 6)
-        self.capacity = viewers * 4 // 3 // edges or 3000
-        counts = {"director": 2, "store": 3, "edge": edges, "stream": size - 5 - edges}
-        self.names = [f"{role}-{n}" for role, count in counts.items() for n in range(count)]
-        network = f"127.{random.randrange(2, 250)}"
-        self.hosts = {
-            name: f"{network}.{n // 250}.{n % 250 + 1}"
-            for n, name in enumerate(["etcd", *self.names])
-        }
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.config = folder / "convoy.toml"
-        self.config.write_text(self.settings())
-        self.command("keys", "create")
-        self.admin_token = self.command("token", "--admin", "benchmark")
-        self.viewer_token = self.command("token", "benchmark")
-
-    def addresses(self, role: str) -> str:
-        return json.dumps([f"{self.hosts[n]}:{PORT}" for n in self.names if n.startswith(role)])
-
-    def settings(self) -> str:
-        return f"""version = 1
-            cluster.etcd = ["{self.hosts["etcd"]}:{PORT}"]
-            cluster.directors = {self.addresses("director")}
-            cluster.edges = {self.addresses("edge")}
-            edge = {{ capacity = {self.capacity}, threads = 1 }}
-            keys = {{ folder = "keys" }}
-            store = {{ shards = [{self.addresses("store")}] }}
-            """
-
-    def command(self, *words: str) -> str:
-        environment = {**os.environ, "CONVOY_CONFIG": str(self.config)}
-        return subprocess.check_output([self.convoy, *words], env=environment, text=True).strip()
-
-    def spawn(self, name: str, words: list[str]) -> None:
-        with (self.folder / f"{name}.log").open("w") as log:
-            process = subprocess.Popen(words, cwd=self.folder, stdout=log, stderr=log)
-        self.processes[name] = process
-        self.cleanup.callback(process.wait)
-        self.cleanup.callback(process.kill)
-
-    def start(self) -> None:
-        client, peer = (f"http://{self.hosts['etcd']}:{port}" for port in (PORT, ADMIN_PORT))
-        etcd = ["etcd", f"--initial-cluster=default={peer}"]
-        etcd += [f"--listen-client-urls={client}", f"--advertise-client-urls={client}"]
-        etcd += [f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"]
-        self.spawn("etcd", etcd)
-        for name in self.names:
-            role = name.split("-")[0]
-            words = [str(self.convoy), role, f"--name={name}", f"--config={self.config}"]
-            words += [f"--listen={self.hosts[name]}:{PORT}"]
-            self.spawn(name, words + [f"--data={name}"] * (role == "store"))
-
-    def play(self) -> None:
-        """Starts the players, and returns while the last of them are still arriving."""
-        rows = ["time,student,action,lecture,value"]
-        catalogue = random.choices(range(1, 12_000), [1 / n for n in range(1, 12_000)], k=self.viewers)
-        for student, lecture in enumerate(catalogue):
-            start = "0,0" if student % 3 == 0 else f"{lecture},{random.randrange(3000)}"
-            rows.append(f"{student * ARRIVAL_SECONDS / self.viewers:.3f},s{student},play,{start}")
-        rows.append(f"{ARRIVAL_SECONDS + 60},s0,stop,0,")
-        (self.folder / "trace.csv").write_text("\n".join(rows))
-        self.spawn("load", [str(self.convoy), "load", "--trace=trace.csv", f"--config={self.config}"])
-        time.sleep(ARRIVAL_SECONDS - STEADY_SECONDS)
-
-    def get(self, name: str, port: int, path: str, token: str) -> Any:
-        url = f"http://{self.hosts[name]}:{port}{path}"
-        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=2) as answer:
-            return json.load(answer)
-
-    def published_map(self) -> Any:
-        return self.get("edge-0", PORT, "/v1/map", self.viewer_token)
-
-    def shows(self, edge: str) -> bool:
-        return any(entry["name"] == edge for entry in self.published_map()["edges"])
-
-    def nodes_up(self, director: str) -> int:
-        try:
-            status = self.get(director, ADMIN_PORT, "/v1/admin/status", self.admin_token)
-        except OSError:
-            return 0
-        return sum(node["state"] == "up" for node in status["nodes"])
-
-    def traffic(self, director: str) -> dict[str, tuple[int, int]]:
-        """The bytes that the director has sent and received on each of its links."""
-        words = ["ss", "-HtinO", "state", "established", "src", f"{self.hosts[director]}:{PORT}"]
-        text = subprocess.check_output(words, text=True)
-        links = re.findall(r"(\S+:\d+)\s+[a-z].*bytes_sent:(\d+).*bytes_received:(\d+)", text)
-        return {peer: (int(sent), int(received)) for peer, sent, received in links}
-
-    def cpu_seconds(self, name: str) -> float:
-        fields = Path(f"/proc/{self.processes[name].pid}/stat").read_text().split()
-        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+def play(cluster: Cluster, viewers: int) -> None:
+    """Starts the players, and returns while the last of them are still arriving."""
+    rows = ["time,student,action,lecture,value"]
+    catalogue = random.choices(range(1, 12_000), [1 / n for n in range(1, 12_000)], k=viewers)
+    for student, lecture in enumerate(catalogue):
+        start = "0,0" if student % 3 == 0 else f"{lecture},{random.randrange(3000)}"
+        rows.append(f"{student * ARRIVAL_SECONDS / viewers:.3f},s{student},play,{start}")
+    rows.append(f"{ARRIVAL_SECONDS + 60},s0,stop,0,")
+    (cluster.folder / "trace.csv").write_text("\n".join(rows))
+    cluster.spawn("load", [str(cluster.convoy), "load", "--trace=trace.csv", f"--config={cluster.config}"])
+    time.sleep(ARRIVAL_SECONDS - STEADY_SECONDS)
 
 
-def seconds_until(condition: Callable[[], bool]) -> float:
-    start = time.monotonic()
-    while not condition():
-        if time.monotonic() - start > 60:
-            raise TimeoutError("the cluster did not get there within a minute")
-        time.sleep(0.02)
-    return round(time.monotonic() - start, 2)
-
-
-def measure(cluster: Cluster) -> dict[str, float]:
+def measure(cluster: Cluster, viewers: int) -> dict[str, float]:
     size = len(cluster.names)
-    directors = ["director-0", "director-1"]
     cluster.start()
-    seconds_until(lambda: any(cluster.nodes_up(director) == size for director in directors))
-    standby, leader = sorted(directors, key=cluster.nodes_up)
+    leader = cluster.await_leader()
+    (standby,) = set(cluster.of_role("director")) - {leader}
     time.sleep(3)
-    if cluster.viewers:
-        cluster.play()
+    if viewers:
+        play(cluster, viewers)
 
     version, cpu = cluster.published_map()["version"], cluster.cpu_seconds(leader)
     before = cluster.traffic(leader)
@@ -191,9 +90,12 @@ def main() -> None:
     for size in arguments.sizes:
         folder = Path(tempfile.mkdtemp(prefix="convoy-control-"))
         print(f"{size} nodes; if the run fails, their logs stay in {folder}", file=sys.stderr)
+        edges = max(3, size // 6)
+        counts = {"director": 2, "store": 3, "edge": edges, "stream": size - 5 - edges}
+        capacity = arguments.viewers * 4 // 3 // edges or 3000
         with ExitStack() as cleanup:
-            cluster = Cluster(arguments.convoy.resolve(), folder, size, arguments.viewers, cleanup)
-            print(json.dumps(measure(cluster)), flush=True)
+            cluster = Cluster(arguments.convoy.resolve(), folder, counts, capacity, cleanup)
+            print(json.dumps(measure(cluster, arguments.viewers)), flush=True)
         shutil.rmtree(folder)
 
 
