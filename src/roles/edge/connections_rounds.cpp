@@ -43,7 +43,8 @@ Time Connections::poll(Time now) {
                                recovery_.poll(now, network_.read_until(now))});
   const Time table = table_.poll(now);
   // With nobody here, the others can do their rounds whenever the process wakes anyway.
-  if (viewers_.empty() && !admission_.room().troubled()) return std::min(table, next_round_);
+  if (viewers_.empty() && !admission_.room().troubled())
+    return std::min({table, next_round_, now + 2 * Room::kReadEvery});
   // A source lost inside that poll has begun a gathering.
   return std::min(
       {early, table, sender_.pacer().poll(now), plays_.next_look(), recovery_.next_round()});

@@ -25,8 +25,8 @@ constexpr double kLightLoad = 0.2;
 // Slots are scarce once newcomers may have under one in this many.
 // Sleeping links cannot hide that many.
 constexpr std::uint64_t kScarceOneIn = kNewsOneIn / 2;
-// A link that is awake costs as much as dozens of streams. So an edge spreads its streams over a
-// few servers, and then over one for each so many streams.
+// A link that is awake costs as much as dozens of streams. So while loads are light, an edge
+// spreads its streams over a few servers, and then over one for each so many streams.
 constexpr std::size_t kFewServers = 4;
 constexpr std::size_t kStreamsForALink = 32;
 
@@ -92,7 +92,7 @@ ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Deman
                                        const std::vector<LinkId>& except,
                                        std::optional<LectureId> cached) {
   Server* best = nullptr;
-  std::tuple<bool, bool, bool, bool, bool, double> best_rank;
+  std::tuple<bool, bool, bool, bool, double> best_rank;
   const Tally inside = tally(false);
   const Tally outside = tally(true);
   for (auto& [address, server] : servers_) {
@@ -104,10 +104,11 @@ ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Deman
     const double load = static_cast<double>(server.used_millislots) / server.total_millislots;
     const bool away = server.entry.in_other_zone;
     const Tally& peers = away ? outside : inside;
-    const bool heavy = load >= peers.heavy_load();
-    const bool needless = !cached && !heavy && server.streams.empty() && peers.enough_in_use();
-    const std::tuple rank(suspect(now, server), server.retiring(), away, heavy, needless,
-                          cached && !heavy ? cached_rank(*cached, server.entry.name) : load);
+    const bool favoured =
+        cached ? load < peers.heavy_load()
+               : load < kLightLoad && (!server.streams.empty() || !peers.enough_in_use());
+    const std::tuple rank(suspect(now, server), server.retiring(), away, !favoured,
+                          cached && favoured ? cached_rank(*cached, server.entry.name) : load);
     if (best == nullptr || rank < best_rank) {
       best = &server;
       best_rank = rank;

@@ -198,7 +198,8 @@ bool StreamServer::has_news(const EdgeLink& edge, const Delivery& description) c
 }
 
 bool StreamServer::can_sleep() const {
-  return !room_.troubled() && kept_.millislots() == 0 &&
+  const bool measured = std::cmp_greater(ticks_, 2 * Room::kReadEvery / kTick);
+  return measured && !room_.troubled() && kept_.millislots() == 0 &&
          std::ranges::all_of(edges_, [](const auto& entry) { return entry.second.asleep; });
 }
 
