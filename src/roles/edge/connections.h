@@ -110,6 +110,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   std::map<Demand, int> waiting_;  // Connections that were refused, and may ask again.
   Time next_round_ = kNever;
   std::uint64_t round_ = 0;
+  std::uint64_t empty_rounds_ = 0;
 };
 
 }  // namespace convoy

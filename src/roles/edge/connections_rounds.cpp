@@ -43,8 +43,7 @@ Time Connections::poll(Time now) {
                                recovery_.poll(now, network_.read_until(now))});
   const Time table = table_.poll(now);
   // With nobody here, the others can do their rounds whenever the process wakes anyway.
-  if (viewers_.empty() && !admission_.room().troubled())
-    return std::min({table, next_round_, now + 2 * Room::kReadEvery});
+  if (next_round_ == kNever) return std::min({table, next_round_, now + 2 * Room::kReadEvery});
   // A source lost inside that poll has begun a gathering.
   return std::min(
       {early, table, sender_.pacer().poll(now), plays_.next_look(), recovery_.next_round()});
@@ -96,7 +95,9 @@ void Connections::notice_deafness(Time now) {
 
 void Connections::make_rounds(Time now) {
   static const Bytes beat = make_bytes(wire::encode(wire::EdgeMessage(wire::Beat{})));
-  next_round_ = viewers_.empty() ? kNever : now + kRound;
+  // An empty edge sleeps once its room has been measured, and any trouble has passed.
+  empty_rounds_ = viewers_.empty() ? empty_rounds_ + 1 : 0;
+  next_round_ = empty_rounds_ > 2 * kRoundsPerSecond ? kNever : now + kRound;
   table_.sources().set_watched(!viewers_.empty());
   if (++round_ % kRoundsPerSecond == 0) routes_.begin_sweep();
   sender_.set_crowded(admission_.places_taken() >= standbys_from_);
