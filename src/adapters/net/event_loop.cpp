@@ -348,9 +348,10 @@ std::size_t EventLoop::room_for_greetings() const {
 }
 
 EventLoop::Adopt EventLoop::serve_viewers(ViewerPort port, ViewerLinkHandler& handler) {
-  return state_->serve_http(State::always(std::move(port.tls)),
-                            {std::move(port.http), ViewerLinkContext{std::move(port.check_token),
-                                                                     handler, state_->counters}});
+  return state_->serve_http(
+      State::always(std::move(port.tls)),
+      {std::move(port.http), ViewerLinkContext{std::move(port.check_token), handler,
+                                               state_->counters, std::move(port.find_zone)}});
 }
 
 Address EventLoop::listen_http(const Address& address, HttpHandler handler, Tls tls,

@@ -59,6 +59,7 @@ struct ViewerPort {
   TokenCheck check_token;  // Each socket thread calls a copy of its own.
   HttpHandler http;        // For all but /v1/watch. May be empty.
   Tls tls;                 // From make_server_tls, or null.
+  ZoneFinder find_zone;    // May be empty. It is copied likewise.
 };
 
 // Counted where the operating system takes or gives them: framing included, TCP and TLS not.

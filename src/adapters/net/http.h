@@ -28,11 +28,15 @@ struct HttpRequest {
   std::string body;
   // It came over TLS, or from a loopback address.
   bool is_confidential = false;
+  std::string zone;  // As its port's ZoneFinder says.
 
   // Empty if absent.
   std::string_view header(std::string_view lower_case_name) const;
   std::string_view bearer_token() const;
 };
+
+// The zone from which a request comes, given its peer's IP address, or an empty string.
+using ZoneFinder = std::function<std::string(const HttpRequest&, const std::string& peer)>;
 
 // A body that is made as the client takes it.
 class HttpStream {

@@ -56,6 +56,8 @@ class ServerSession final : public Protocol {
 
  private:
   void serve(HttpRequest& request) {
+    if (context_.viewers && context_.viewers->find_zone)
+      request.zone = context_.viewers->find_zone(request, connection().peer());
     if (context_.viewers && request.path == kWatchPath) return upgrade(request, *context_.viewers);
     if (context_.accept_node && request.path == kNodeLinkPath)
       return context_.accept_node(connection());

@@ -127,6 +127,7 @@ class AcceptedWebSocket final : public WebSocket {
     std::string key;
     std::string token;
     std::string first_message;
+    std::string zone;
   };
 
   AcceptedWebSocket(Handshake handshake, const ViewerLinkContext& context)
@@ -142,7 +143,7 @@ class AcceptedWebSocket final : public WebSocket {
     const auto handshake = std::move(handshake_);
     connection().write(accept_handshake(handshake->key));
     open();
-    const TokenVerdict verdict = context_.check_token(handshake->token);
+    TokenVerdict verdict = context_.check_token(handshake->token);
     if (const auto* fault = std::get_if<TokenFault>(&verdict)) {
       if (*fault == kCannotJudge) return finish_with(kTryAgainLater);
       ++context_.counters.rejected_peers;
@@ -151,6 +152,7 @@ class AcceptedWebSocket final : public WebSocket {
     if (handshake->first_message.size() > kMaxViewerMessageBytes) return fail(now, kTooLarge);
     connection().trust();
     set_handler(&context_.handler);
+    std::get<Grant>(verdict).zone = handshake->zone;
     context_.handler.on_viewer(now, connection().id(), std::get<Grant>(verdict));
     if (handler() != nullptr && !handshake->first_message.empty()) {
       handler()->on_message(now, connection().id(), Encoding::kText, handshake->first_message);
@@ -232,7 +234,8 @@ std::string accept_handshake(std::string_view client_key) {
 
 std::variant<std::unique_ptr<Protocol>, HttpResponse> accept_viewer_link(
     const HttpRequest& request, const ViewerLinkContext& context) {
-  AcceptedWebSocket::Handshake handshake{std::string(request.header("sec-websocket-key"))};
+  AcceptedWebSocket::Handshake handshake{.key = std::string(request.header("sec-websocket-key")),
+                                         .zone = request.zone};
   if (request.method != "GET" || !lists_token(request.header("upgrade"), "websocket") ||
       request.header("sec-websocket-version") != "13" || handshake.key.empty()) {
     HttpResponse refusal = text_response(426, "This path takes a WebSocket, version 13.");

@@ -16,6 +16,7 @@ struct ViewerLinkContext {
   TokenCheck check_token;
   ViewerLinkHandler& handler;
   LoopCounters& counters;
+  ZoneFinder find_zone;
 };
 
 // The HTTP answer that opens a WebSocket.

@@ -18,7 +18,9 @@ struct Plan {
     Address admin;
   };
 
+  std::string zone;
   std::string host;
+  std::string names;  // That it answers to.
   std::string prefix;
   Address listen;
   std::string certificate = "/etc/convoy/site.pem";
@@ -51,7 +53,7 @@ http {{
   server {{
     # A short queue for each worker. Those in a long one would have left before their turn.
     listen {listen} ssl reuseport backlog=128;
-    server_name {host};
+    server_name {names};
     # The port that students use may be another than this one.
     absolute_redirect off;
     ssl_certificate {certificate};
@@ -67,6 +69,8 @@ http {{
     proxy_http_version 1.1;
     proxy_set_header Upgrade $http_upgrade;
     proxy_set_header Connection $convoy_connection;
+    # Edges find a student's zone by it.
+    proxy_set_header X-Forwarded-For $remote_addr;
     proxy_buffering off;
     proxy_connect_timeout 1s;
     proxy_read_timeout 1h;
@@ -143,6 +147,8 @@ frontend convoy
   tcp-request connection reject if crowded {{ thread,table_conn_rate gt 100 }}
   tcp-request connection track-sc0 thread
   tcp-request session track-sc1 thread,cpl
+  # Edges find a student's zone by it.
+  http-request set-header X-Forwarded-For %[src]
 {redirect}  # Players choose their edge, so that viewers of one lecture meet and share streams.
 {rules}  use_backend convoy_any_edge if {{ path_beg {prefix}/ }}
 
@@ -199,7 +205,7 @@ std::string for_nginx(const Plan& plan) {
       plan.edges_name, plan.authority);
   return fmt::format(kNginx, "files"_a = 2 * kConnections, "connections"_a = kConnections,
                      "copy_servers"_a = copy_servers, "servers"_a = servers, "studios"_a = studios,
-                     "listen"_a = plan.listen, "host"_a = plan.host,
+                     "listen"_a = plan.listen, "names"_a = plan.names,
                      "certificate"_a = plan.certificate,
                      "tls"_a = plan.edges_name.empty() ? "" : tls, "locations"_a = locations,
                      "tries"_a = std::max<std::size_t>(plan.edges.size(), 6),
@@ -249,9 +255,14 @@ std::string for_haproxy(const Plan& plan) {
 
 void complete(Plan& plan, const Config& config, bool authority_given) {
   if (config.proxy.url.empty()) throw std::runtime_error("the config needs proxy.url");
-  const Address front = proxy_address(config);
+  if (!plan.zone.empty() &&
+      (!config.zones.contains(plan.zone) || config.zones.at(plan.zone).proxy_url.empty()))
+    throw std::runtime_error(fmt::format("the config needs zones.{}.proxy_url", plan.zone));
+  const Address front = proxy_address(config, plan.zone);
   const Address authority = front.substr(0, front.find('/'));
-  plan.host = host_of(authority);
+  plan.names = plan.host = host_of(authority);
+  if (const std::string common = host_of(proxy_address(config)); common != plan.host)
+    plan.names += ' ' + common;
   plan.prefix = front.substr(authority.size());
   if (plan.listen.empty()) plan.listen = fmt::format("0.0.0.0:{}", port_of(authority));
   if (!config.tls.certificate.empty()) {
@@ -271,11 +282,16 @@ void complete(Plan& plan, const Config& config, bool authority_given) {
   }
   for (const auto& [name, node] : config.nodes) {
     if (node.role != "edge" && node.role != "studio") continue;
+    if (node.role == "edge" && proxy_address(config, node.zone) != front) continue;
     const Address admin = admin_address(node);
     (node.role == "edge" ? plan.edges : plan.studios)
         .push_back({name, with_defaults(node).advertise, admin});
   }
-  if (plan.edges.empty()) throw std::runtime_error("the config lists no edge under [nodes]");
+  if (nodes_with_role(config, "edge").empty())
+    throw std::runtime_error("the config lists no edge under [nodes]");
+  if (plan.edges.empty())
+    throw std::runtime_error("no edge is behind " + front +
+                             ": name a zone that has edges with --zone");
 }
 
 Command::Action define(CLI::App& app) {
@@ -284,12 +300,13 @@ Command::Action define(CLI::App& app) {
   app.add_option("program", *program, "The proxy")
       ->required()
       ->check(CLI::IsMember({"nginx", "haproxy"}));
+  app.add_option("--zone", plan->zone, "For the proxy of a zone that has a proxy_url");
   app.add_option("--certificate", plan->certificate, "The site's chain and key, in one PEM file")
       ->capture_default_str();
   const CLI::Option* authority =
       app.add_option("--authority", plan->authority, "A file with `convoy keys authority`'s output")
           ->capture_default_str();
-  app.add_option("--listen", plan->listen, "Default: every interface, on the port of proxy.url")
+  app.add_option("--listen", plan->listen, "Default: every interface, on the public port")
       ->check(CLI::Validator(check_address, "HOST:PORT"));
   return [=, read_config = add_config_option(app)] {
     complete(*plan, read_config(), authority->count() > 0);

@@ -6,6 +6,7 @@
 #include "adapters/media/disk_library.h"
 #include "adapters/multicast/udp_sender.h"
 #include "app/node/doorkeeper.h"
+#include "app/node/home_zones.h"
 #include "app/node/lti_tool.h"
 #include "app/node/node_identity.h"
 #include "app/node/planner_settings.h"
@@ -123,7 +124,7 @@ class EdgeService final : public Service {
         studio_pages_(context.config),
         platform_keys_(loop_, context.config.platform, context.tokens),
         lti_(context.config, context.tokens, platform_keys_),
-        proxy_(loop_, context.config, context.name),
+        proxy_(loop_, context.config, context.name, context.addresses.zone),
         tls_(make_viewer_tls(context.config, context.addresses)) {
     library_.await_cluster();
     loop_.listen_viewers({.address = context.addresses.listen,
@@ -133,7 +134,8 @@ class EdgeService final : public Service {
                                 door_.serve(request, reply,
                                             std::bind_front(&EdgeService::serve_viewer, this));
                               },
-                          .tls = tls_},
+                          .tls = tls_,
+                          .find_zone = make_zone_finder(context.config)},
                          door_);
     store_.use_relays([this] { return member_.relays(); });
     loop_.add(relay_);

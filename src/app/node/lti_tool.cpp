@@ -102,12 +102,17 @@ bool could_be_state(const std::string& text) {
   });
 }
 
-// As a browser writes it.
-std::string origin_of_proxy(const Config& config) {
-  if (config.proxy.url.empty()) return "";
-  const Address front = proxy_address(config);
-  const std::string authority = boost::to_lower_copy(front.substr(0, front.find('/')));
-  return "https://" + (port_of(authority) == 443 ? host_of(authority) : authority);
+// As a browser writes them.
+std::set<std::string, std::less<>> origins_of_proxies(const Config& config) {
+  if (config.proxy.url.empty()) return {};
+  const auto origin_in = [&config](const std::string& zone) {
+    const Address front = proxy_address(config, zone);
+    const std::string authority = boost::to_lower_copy(front.substr(0, front.find('/')));
+    return "https://" + (port_of(authority) == 443 ? host_of(authority) : authority);
+  };
+  std::set<std::string, std::less<>> origins{origin_in({})};
+  for (const auto& [name, zone] : config.zones) origins.insert(origin_in(name));
+  return origins;
 }
 
 // Empty if the platform offered no storage.
@@ -150,7 +155,7 @@ std::vector<auth::PickedLink> links_in(const nlohmann::json& list) {
 
 LtiTool::LtiTool(const Config& config, auth::TokenKeyFile tokens, PlatformKeyFollower& follower)
     : platform_(config.platform),
-      proxy_origin_(origin_of_proxy(config)),
+      proxy_origins_(origins_of_proxies(config)),
       key_file_(auth::KeyFolder{config.keys.folder}.lti_key()),
       tokens_(std::move(tokens)),
       follower_(follower) {}
@@ -230,7 +235,7 @@ bool LtiTool::is_from_own_page(const net::HttpRequest& request) const {
   if (const auto site = request.header("sec-fetch-site"); !site.empty())
     return site == "same-origin";
   const std::string_view origin = request.header("origin");
-  return origin.empty() || origin == proxy_origin_ ||
+  return origin.empty() || proxy_origins_.contains(origin) ||
          origin.ends_with(fmt::format("://{}", request.header("host")));
 }
 

@@ -40,7 +40,7 @@ class LtiTool {
   net::HttpResponse refuse(const TokenFault& fault, const std::string& detail) const;
 
   Config::Platform platform_;
-  std::string proxy_origin_;  // Empty if there is no proxy.
+  std::set<std::string, std::less<>> proxy_origins_;
   std::filesystem::path key_file_;
   auth::TokenKeyFile tokens_;
   PlatformKeyFollower& follower_;

@@ -75,7 +75,8 @@ MemberConfig Context::membership(NodeRole role) const {
   MemberConfig member{
       .self = {.name = name,
                .role = role,
-               .address = proxied ? proxy_address(config) + "/edges/" + name : addresses.advertise,
+               .address = proxied ? proxy_address(config, addresses.zone) + "/edges/" + name
+                                  : addresses.advertise,
                .admin_address = admin_address(addresses),
                .capacity = capacity(),
                .zone = addresses.zone},

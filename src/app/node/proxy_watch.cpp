@@ -13,10 +13,11 @@ int status_of(const net::HttpResult& result) {
 
 }  // namespace
 
-ProxyWatch::ProxyWatch(net::EventLoop& loop, const Config& config, std::string edge)
+ProxyWatch::ProxyWatch(net::EventLoop& loop, const Config& config, std::string edge,
+                       const std::string& zone)
     : loop_(loop), edge_(std::move(edge)) {
   if (config.proxy.url.empty()) return;
-  site_ = "https://" + proxy_address(config);
+  site_ = "https://" + proxy_address(config, zone);
   tls_ = net::make_client_tls(config.tls.authority);
   loop_.add(*this);
 }

@@ -10,7 +10,7 @@ namespace convoy::node {
 // Does nothing without proxy.url.
 class ProxyWatch final : public Actor {
  public:
-  ProxyWatch(net::EventLoop& loop, const Config& config, std::string edge);
+  ProxyWatch(net::EventLoop& loop, const Config& config, std::string edge, const std::string& zone);
 
   // Proof that the proxy leads here, for an edge that has no way to the public address.
   void note_visitor() { visited_ = true; }

@@ -70,7 +70,7 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
     return reply(net::text_response(400, "speed must be 75, 100, 125, 150, 175 or 200"));
   }
   store_.read(now, {grant.student, lecture}, now + wire::kLongestAnswer,
-              [this, reply, student = grant.student, group = GroupKey{lecture, speed},
+              [this, reply, student = grant.student, group = RouteKey(lecture, speed, request.zone),
                frames = info->frames](Time answered, const PositionStore::Result& result) {
                 const Frame frame = result.place().value_or(0);
                 const auto whole = member_.router().route_for_page(

@@ -128,7 +128,7 @@ void for_each_node_setting(auto& node, auto&& setting) {
 }
 
 void for_each_zone_setting(auto& zone, auto&& setting) {
-  setting("networks", zone.networks, any_text);
+  setting("networks", zone.networks, check_network_block);
   setting("proxy_url", zone.proxy_url, check_proxy_url);
 }
 
@@ -290,8 +290,34 @@ Config read_config(const fs::path& file) {
   return config;
 }
 
+// Returns what is wrong with them, or an empty string.
+std::string add_networks(const Config& config, NetworkBlocks& networks) {
+  for (const auto& [name, zone] : config.zones) {
+    for (const std::string& block : zone.networks) {
+      if (!networks.add(block, name))
+        return fmt::format("zones.{}.networks has {}, which another zone lists too", name, block);
+    }
+  }
+  return {};
+}
+
+std::string check_ways_into_zones(const Config& config) {
+  const auto path_in = [&config](const std::string& zone) {
+    const Address front = proxy_address(config, zone);
+    return front.substr(std::min(front.find('/'), front.size()));
+  };
+  for (const auto& [name, zone] : config.zones) {
+    // Links to pages lead to proxy.url, which any zone's proxy must be able to answer.
+    if (!zone.proxy_url.empty() && (config.proxy.url.empty() || path_in(name) != path_in({})))
+      return fmt::format("zones.{}.proxy_url needs proxy.url, with the same path", name);
+  }
+  NetworkBlocks networks;
+  return add_networks(config, networks);
+}
+
 // What is wrong between settings that are each valid alone, or an empty string.
 std::string check_consistency(const Config& config) {
+  if (std::string problem = check_ways_into_zones(config); !problem.empty()) return problem;
   if (config.tls.certificate.empty() != config.tls.private_key.empty()) {
     return "tls.certificate and tls.private_key go together";
   }
@@ -377,10 +403,19 @@ Address admin_address(const NodeConfig& node) {
   return fmt::format("{}:{}", host_of(full.advertise), port_of(full.admin_listen));
 }
 
-Address proxy_address(const Config& config) {
+Address proxy_address(const Config& config, const std::string& zone) {
+  const auto own = config.zones.find(zone);
+  const bool has_own = own != config.zones.end() && !own->second.proxy_url.empty();
   std::smatch parts;
-  std::regex_match(config.proxy.url, parts, proxy_url_shape());
+  std::regex_match(has_own ? own->second.proxy_url : config.proxy.url, parts, proxy_url_shape());
   return parts.str(1) + (parts[2].matched ? parts.str(2) : ":443") + parts.str(3);
+}
+
+NetworkBlocks zone_networks(const Config& config) {
+  NetworkBlocks networks;
+  if (std::string problem = add_networks(config, networks); !problem.empty())
+    throw std::invalid_argument(problem);
+  return networks;
 }
 
 std::vector<std::string> nodes_with_role(const Config& config, std::string_view role) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/core/network_blocks.h"
 #include "base/core/synthetic_library.h"
 #include "base/core/types.h"
 
@@ -125,8 +126,10 @@ struct Config {
   std::map<std::string, ZoneConfig> zones;
 };
 
-// HOST:PORT and any path prefix, from proxy.url, which must be set.
-Address proxy_address(const Config& config);
+// HOST:PORT and any path prefix, from the zone's proxy_url, or else proxy.url, which must be set.
+Address proxy_address(const Config& config, const std::string& zone = {});
+// The zones' networks, each under its zone's name. Throws std::invalid_argument if two list one.
+NetworkBlocks zone_networks(const Config& config);
 
 // The names of the nodes that the file lists with this role.
 std::vector<std::string> nodes_with_role(const Config& config, std::string_view role);

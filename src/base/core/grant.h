@@ -29,6 +29,7 @@ struct Grant {
   bool preview = false;  // A teacher's: the allowed lectures are open before their release.
   bool teacher = false;  // It may add and change the lectures of its courses.
   Proof proof;
+  std::string zone;  // The one whose networks list the bearer's address, if any.
 
   bool names(LectureId lecture) const {
     return !lectures || std::ranges::count(*lectures, lecture) != 0;

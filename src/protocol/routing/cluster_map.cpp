@@ -32,13 +32,14 @@ double frames_elapsed(Duration clock, SpeedPercent speed) {
   return to_seconds(clock) * nominal_frames_per_second(speed);
 }
 
-json placement_to_json(GroupKey group, const GroupPlacement& placement) {
+json placement_to_json(const RouteKey& key, const GroupPlacement& placement) {
   json bands = json::array();
   for (const Band& band : placement.bands) {
-    bands.push_back({{"start", band.start}, {"owners", band.owners}});
+    bands.push_back({{"start", band.start}, {"owners", band.owners}, {"heir", band.heir}});
   }
-  return {{"lecture", group.lecture},
-          {"speed", group.speed},
+  return {{"lecture", key.lecture},
+          {"speed", key.speed},
+          {"zone", key.zone},
           {"frames", placement.frames},
           {"bands", std::move(bands)}};
 }
@@ -53,8 +54,9 @@ Integer whole(const json& number) {
 GroupPlacement placement_from_json(const json& object) {
   GroupPlacement placement{.frames = whole<Frame>(object.at("frames"))};
   for (const json& band : object.at("bands")) {
-    placement.bands.push_back(
-        {whole<Frame>(band.at("start")), band.at("owners").get<std::vector<NodeName>>()});
+    placement.bands.push_back({whole<Frame>(band.at("start")),
+                               band.at("owners").get<std::vector<NodeName>>(),
+                               band.value("heir", "")});
   }
   return placement;
 }
@@ -95,7 +97,9 @@ std::string map_to_json(const ClusterMap& map, Duration clock) {
     edges.push_back({{"name", name},
                      {"address", node.address},
                      {"capacity", node.capacity},
-                     {"draining", node.draining}});
+                     {"draining", node.draining},
+                     {"full", node.full},
+                     {"zone", node.zone}});
   }
   json placements = json::array();
   for (const auto& [group, placement] : map.placements) {
@@ -116,15 +120,17 @@ std::optional<PublishedMap> map_from_json(std::string_view text) try {
     const NodeInfo node{.name = edge.at("name"),
                         .address = edge.at("address"),
                         .capacity = whole<std::uint32_t>(edge.at("capacity")),
-                        .draining = edge.at("draining")};
+                        .draining = edge.at("draining"),
+                        .full = edge.value("full", false),
+                        .zone = edge.value("zone", "")};
     published.map.nodes[node.name] = node;
   }
   for (const json& entry : object.at("placements")) {
     GroupPlacement placement = placement_from_json(entry);
     if (!is_valid(placement)) return std::nullopt;
-    const GroupKey group{whole<LectureId>(entry.at("lecture")),
-                         whole<SpeedPercent>(entry.at("speed"))};
-    published.map.placements[group] = std::move(placement);
+    const RouteKey key{whole<LectureId>(entry.at("lecture")),
+                       whole<SpeedPercent>(entry.at("speed")), entry.value("zone", "")};
+    published.map.placements[key] = std::move(placement);
   }
   return published;
 } catch (const json::exception&) {

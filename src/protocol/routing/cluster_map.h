@@ -10,12 +10,11 @@
 
 #include "base/core/time.h"
 #include "base/core/types.h"
+#include "protocol/routing/route_key.h"
 
 namespace convoy {
 
 using NodeName = std::string;
-// Nodes that are near each other and can fail together. Empty in a cluster that names no zones.
-using ZoneName = std::string;
 
 enum class NodeRole : std::uint8_t { kEdge, kStream, kStore, kDirector };
 
@@ -51,8 +50,16 @@ struct NodeInfo {
 struct Band {
   Frame start = 0;
   std::vector<NodeName> owners;  // One, or several while a herd arrives.
+  NodeName heir;                 // A sole owner's first successor, if there is another zone.
   bool operator==(const Band&) const = default;
 };
+
+// Of bands of any kind, sorted by `start`.
+template <typename Bands>
+const auto& band_of(const Bands& bands, Frame at) {
+  const auto after = std::ranges::upper_bound(bands, at, {}, &Bands::value_type::start);
+  return after == bands.begin() ? bands.back() : *std::prev(after);
+}
 
 struct GroupPlacement {
   Frame frames = 0;
@@ -64,7 +71,7 @@ struct GroupPlacement {
 // The changes from one version of the map to the next. An absent value removes the entry.
 struct MapDelta {
   std::map<NodeName, std::optional<NodeInfo>> nodes;
-  std::map<GroupKey, std::optional<GroupPlacement>> placements;
+  std::map<RouteKey, std::optional<GroupPlacement>> placements;
 
   bool empty() const { return nodes.empty() && placements.empty(); }
 };
@@ -73,7 +80,7 @@ struct MapDelta {
 struct ClusterMap {
   std::uint64_t version = 0;
   std::map<NodeName, NodeInfo> nodes;
-  std::map<GroupKey, GroupPlacement> placements;
+  std::map<RouteKey, GroupPlacement> placements;
 
   void apply(const MapDelta& delta);
   bool operator==(const ClusterMap&) const = default;

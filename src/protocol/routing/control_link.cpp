@@ -6,23 +6,30 @@
 namespace convoy::control {
 namespace {
 
-void write(Placement& entry, GroupKey group, const GroupPlacement& placement) {
+void write(Placement& entry, const RouteKey& group, const GroupPlacement& placement) {
   entry.set_lecture(group.lecture);
   entry.set_speed(group.speed);
+  entry.set_zone(group.zone);
   entry.set_frames(placement.frames);
   if (placement.herd) entry.set_herd(*placement.herd);
   for (const convoy::Band& band : placement.bands) {
     Band& encoded = *entry.add_bands();
     encoded.set_start(band.start);
     encoded.mutable_owners()->Assign(band.owners.begin(), band.owners.end());
+    encoded.set_heir(band.heir);
   }
+}
+
+Placement& add_placement(Delta& delta, const RouteKey& group) {
+  return group.zone.empty() ? *delta.add_placements() : *delta.add_zone_placements();
 }
 
 GroupPlacement read(const Placement& entry) {
   GroupPlacement placement{.frames = entry.frames()};
   if (entry.has_herd()) placement.herd = entry.herd();
   for (const Band& band : entry.bands()) {
-    placement.bands.push_back({band.start(), {band.owners().begin(), band.owners().end()}});
+    placement.bands.push_back(
+        {band.start(), {band.owners().begin(), band.owners().end()}, band.heir()});
   }
   return placement;
 }
@@ -33,7 +40,8 @@ std::map<Frame, convoy::Band> by_start(const GroupPlacement& placement) {
   return bands;
 }
 
-void write(Patch& patch, GroupKey group, const GroupPlacement& before, GroupPlacement after) {
+void write(Patch& patch, const RouteKey& group, const GroupPlacement& before,
+           GroupPlacement after) {
   std::map<Frame, convoy::Band> gone = by_start(before);
   std::erase_if(after.bands, [&](const convoy::Band& band) {
     const auto old = gone.extract(band.start);
@@ -54,8 +62,8 @@ GroupPlacement read(const Patch& patch, const GroupPlacement& before) {
 }
 
 template <typename Message>
-GroupKey group_of(const Message& message) {
-  return {message.lecture(), static_cast<SpeedPercent>(message.speed())};
+RouteKey key_of(const Message& message) {
+  return {message.lecture(), static_cast<SpeedPercent>(message.speed()), message.zone()};
 }
 
 using Numbers = google::protobuf::RepeatedField<std::uint32_t>;
@@ -87,10 +95,10 @@ std::optional<GroupLoad> decode_group(const Group& message) {
   if (!crowds || !classes || message.rush_phase() >= frames || !is_offered_speed(message.speed())) {
     return std::nullopt;
   }
-  return GroupLoad{group_of(message),   frames,
-                   message.streams(),   std::move(*crowds),
-                   std::move(*classes), {message.rush_phase(), message.rush_viewers()},
-                   message.receiving()};
+  return GroupLoad{key_of(message).group(), frames,
+                   message.streams(),       std::move(*crowds),
+                   std::move(*classes),     {message.rush_phase(), message.rush_viewers()},
+                   message.receiving(),     message.zone()};
 }
 
 }  // namespace
@@ -142,9 +150,10 @@ Delta encode(const MapDelta& delta, const ClusterMap& before) {
   for (const auto& [group, placement] : delta.placements) {
     const auto old = before.placements.find(group);
     if (placement && old != before.placements.end()) {
-      write(*message.add_patches(), group, old->second, *placement);
+      write(group.zone.empty() ? *message.add_patches() : *message.add_zone_patches(), group,
+            old->second, *placement);
     } else {
-      write(*message.add_placements(), group, placement.value_or(GroupPlacement{}));
+      write(add_placement(message, group), group, placement.value_or(GroupPlacement{}));
     }
   }
   return message;
@@ -158,14 +167,18 @@ std::optional<MapDelta> decode(const Delta& message, const ClusterMap& before) {
     delta.nodes[entry.name()] = std::move(node);
   }
   for (const NodeName& name : message.removed_nodes()) delta.nodes[name] = std::nullopt;
-  for (const Placement& entry : message.placements()) {
-    auto& change = delta.placements[group_of(entry)];
-    if (!entry.bands().empty()) change = read(entry);
+  for (const auto* entries : {&message.placements(), &message.zone_placements()}) {
+    for (const Placement& entry : *entries) {
+      auto& change = delta.placements[key_of(entry)];
+      if (!entry.bands().empty()) change = read(entry);
+    }
   }
-  for (const Patch& patch : message.patches()) {
-    const auto old = before.placements.find(group_of(patch.changed()));
-    if (old == before.placements.end()) return std::nullopt;
-    delta.placements[old->first] = read(patch, old->second);
+  for (const auto* patches : {&message.patches(), &message.zone_patches()}) {
+    for (const Patch& patch : *patches) {
+      const auto old = before.placements.find(key_of(patch.changed()));
+      if (old == before.placements.end()) return std::nullopt;
+      delta.placements[old->first] = read(patch, old->second);
+    }
   }
   for (const auto& [group, placement] : delta.placements) {
     if (placement && !is_valid(*placement)) return std::nullopt;
@@ -179,7 +192,7 @@ Map encode(const ClusterMap& map) {
   Delta& contents = *message.mutable_from_empty();
   for (const auto& [name, node] : map.nodes) *contents.add_nodes() = encode(node);
   for (const auto& [group, placement] : map.placements)
-    write(*contents.add_placements(), group, placement);
+    write(add_placement(contents, group), group, placement);
   return message;
 }
 
@@ -213,6 +226,7 @@ Report encode(const LoadReport& report) {
     Group& group = *message.add_groups();
     group.set_lecture(load.group.lecture);
     group.set_speed(load.group.speed);
+    group.set_zone(load.zone);
     group.set_frames(load.frames);
     group.set_streams(load.streams);
     group.set_receiving(load.receiving);

@@ -6,6 +6,7 @@
 
 #include "base/core/time.h"
 #include "base/core/types.h"
+#include "protocol/routing/route_key.h"
 #include "protocol/wire/viewer_messages.h"
 
 namespace convoy {
@@ -27,6 +28,9 @@ struct StreamSample {
   std::uint32_t viewers = 0;
   Duration age = Duration::max();
   bool running = true;  // False while it waits for a stream server.
+  ZoneName zone;        // Of the route that its viewers follow.
+
+  RouteKey route_key() const { return {group, zone}; }
 };
 
 // What one edge needs from the map. It answers from the last map heard and never waits.
@@ -36,7 +40,7 @@ class EdgeDirectory {
   // Rises whenever an answer below may have changed, other than by the passing of time.
   virtual std::uint64_t revision() const = 0;
   // Rises whenever this group's route has changed, other than by the passing of time.
-  virtual std::uint64_t route_revision(GroupKey group) const = 0;
+  virtual std::uint64_t route_revision(const RouteKey& group) const = 0;
   // The subset of stream servers that this edge uses.
   virtual std::vector<StreamServerEntry> stream_servers() const = 0;
   virtual bool draining() const = 0;
@@ -52,14 +56,15 @@ class EdgeDirectory {
   // silent. It is known before `stranded` or `severed`.
   virtual bool others_can_save(Time now) const = 0;
   // Before the first map, a route to this edge alone.
-  virtual wire::Route route(Time now, GroupKey group, Frame lecture_frames) const = 0;
+  virtual wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const = 0;
   // The edge where a stream at `position` belongs, if that is another and has room for it.
-  virtual std::optional<Address> better_edge(Time now, GroupKey group, Frame lecture_frames,
+  virtual std::optional<Address> better_edge(Time now, const RouteKey& group, Frame lecture_frames,
                                              double position) const = 0;
   // An edge that could take such a stream, if this one must get rid of it and so many offers
   // have failed.
-  virtual std::optional<Address> refuge(Time /*now*/, GroupKey /*group*/, Frame /*lecture_frames*/,
-                                        double /*position*/, std::size_t /*failed*/) const {
+  virtual std::optional<Address> refuge(Time /*now*/, const RouteKey& /*group*/,
+                                        Frame /*lecture_frames*/, double /*position*/,
+                                        std::size_t /*failed*/) const {
     return std::nullopt;
   }
   // One of the other edges, picked by `hash`. The map cannot say which of them has a place left.
@@ -69,10 +74,13 @@ class EdgeDirectory {
   // With this many viewers it is too crowded to take a seek from another edge's viewer, who has a
   // connection to fall back on.
   virtual std::size_t crowded_from() const { return SIZE_MAX; }
+  virtual std::string_view own_zone() const { return {}; }
+  // Whether this edge's students of the `home` zone follow that zone's routes, as Router has it.
+  virtual bool routes_home(const ZoneName& /*home*/) const { return false; }
   // The group is busy enough for the map to place it.
-  virtual bool is_placed(GroupKey /*group*/) const { return false; }
+  virtual bool is_placed(const RouteKey& /*group*/) const { return false; }
   // As Router has it.
-  virtual bool is_stray(Time /*now*/, GroupKey /*group*/, Frame /*lecture_frames*/,
+  virtual bool is_stray(Time /*now*/, const RouteKey& /*group*/, Frame /*lecture_frames*/,
                         double /*position*/, bool /*suspected*/) const {
     return false;
   }

@@ -62,14 +62,15 @@ LoadReport summarise_load(Duration clock, const NodeLoad& load,
     ++figures.streams;
     figures.receiving += stream.viewers;
   };
-  std::map<GroupKey, Tally> tallies;
+  std::map<RouteKey, Tally> tallies;
   for (const StreamSample& stream : streams) {
     viewers += stream.viewers;
     count(stream, report);
     if (stream.lecture_frames == 0) continue;
-    Tally& tally = tallies[stream.group];
+    Tally& tally = tallies[stream.route_key()];
     tally.viewers += stream.viewers;
     tally.load.group = stream.group;
+    tally.load.zone = stream.zone;
     tally.load.frames = stream.lecture_frames;
     count(stream, tally.load);
     const Crowd crowd{phase_of(stream.position, clock, stream.group.speed, stream.lecture_frames),

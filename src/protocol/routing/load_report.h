@@ -25,6 +25,7 @@ struct GroupLoad {
   std::vector<Crowd> classes;   // and the others.
   Crowd rush;                   // The most who have asked for one place in the last second.
   std::uint32_t receiving = 0;  // On `streams`, which leaves out those that wait for a slot.
+  ZoneName zone;                // Of the route that they follow.
 };
 
 // An edge's own view of the promises: totals since it started. Only clients can judge the promises.

@@ -93,15 +93,17 @@ std::string Member::map_json(Time now) const {
   return map_to_json(router_.map(), cluster_clock(now));
 }
 
-std::uint64_t Member::route_revision(GroupKey group) const { return router_.route_revision(group); }
+std::uint64_t Member::route_revision(const RouteKey& group) const {
+  return router_.route_revision(group);
+}
 
-wire::Route Member::route(Time now, GroupKey group, Frame lecture_frames) const {
+wire::Route Member::route(Time now, const RouteKey& group, Frame lecture_frames) const {
   auto route = router_.route_for_edge(config_.self, cluster_clock(now), group, lecture_frames);
   if (route) return std::move(*route);
   return {group.speed, lecture_frames, {{.edges = {config_.self.address}}}};
 }
 
-std::optional<Address> Member::better_edge(Time now, GroupKey group, Frame lecture_frames,
+std::optional<Address> Member::better_edge(Time now, const RouteKey& group, Frame lecture_frames,
                                            double position) const {
   if (draining() || severed()) return refuge(now, group, lecture_frames, position, 0);
   // A map that nobody keeps up may name dead edges, or disagree with the other edges' maps.
@@ -110,7 +112,7 @@ std::optional<Address> Member::better_edge(Time now, GroupKey group, Frame lectu
       router_.better_edge(config_.self.name, cluster_clock(now), group, lecture_frames, position));
 }
 
-std::optional<Address> Member::refuge(Time now, GroupKey group, Frame lecture_frames,
+std::optional<Address> Member::refuge(Time now, const RouteKey& group, Frame lecture_frames,
                                       double position, std::size_t failed) const {
   const Router& router = beyond_ ? *beyond_ : router_;
   return address_of(router.refuge(config_.self.name, cluster_clock(now), group, lecture_frames,

@@ -72,7 +72,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   LinkHandler& witness() { return witnesses_; }
 
   std::uint64_t revision() const override { return revision_; }
-  std::uint64_t route_revision(GroupKey group) const override;
+  std::uint64_t route_revision(const RouteKey& group) const override;
   std::vector<StreamServerEntry> stream_servers() const override { return stream_servers_; }
   bool draining() const override {
     return leaving_ || stranded_ || turned_away_ || drain_ordered();
@@ -81,17 +81,23 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   bool stranded() const override { return stranded_; }
   bool severed() const override { return beyond_.has_value(); }
   bool others_can_save(Time now) const override { return witnesses_.others_can_save(now); }
-  wire::Route route(Time now, GroupKey group, Frame lecture_frames) const override;
-  std::optional<Address> better_edge(Time now, GroupKey group, Frame lecture_frames,
+  wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const override;
+  std::optional<Address> better_edge(Time now, const RouteKey& group, Frame lecture_frames,
                                      double position) const override;
-  std::optional<Address> refuge(Time now, GroupKey group, Frame lecture_frames, double position,
-                                std::size_t failed) const override;
+  std::optional<Address> refuge(Time now, const RouteKey& group, Frame lecture_frames,
+                                double position, std::size_t failed) const override;
   std::size_t surplus() const override { return surplus_; }
   std::size_t crowded_from() const override {
     return joined_ && crowded_from_ > 0 ? crowded_from_ : SIZE_MAX;
   }
-  bool is_placed(GroupKey group) const override { return router_.map().placements.contains(group); }
-  bool is_stray(Time now, GroupKey group, Frame lecture_frames, double position,
+  std::string_view own_zone() const override { return config_.self.zone; }
+  bool routes_home(const ZoneName& home) const override {
+    return router_.routes_home(home, config_.self.zone);
+  }
+  bool is_placed(const RouteKey& group) const override {
+    return router_.map().placements.contains(group);
+  }
+  bool is_stray(Time now, const RouteKey& group, Frame lecture_frames, double position,
                 bool suspected) const override {
     return router_.is_stray(config_.self.name, cluster_clock(now), group, lecture_frames, position,
                             suspected);

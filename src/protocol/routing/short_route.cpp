@@ -19,6 +19,10 @@ bool fits(const wire::Route& route) {
          wire::encode(wire::EdgeMessage(route)).size() <= kMaxRouteBytes;
 }
 
+std::span<const Address> first_edges(const wire::Route::Band& band, std::size_t most) {
+  return std::span(band.edges).first(std::min(most, band.edges.size()));
+}
+
 // Each band's place in the order of its distance from the nearest of `homes`.
 std::vector<std::size_t> ranks(const wire::Route& route, const std::vector<std::size_t>& homes) {
   const Bands& bands = route.bands;
@@ -39,24 +43,39 @@ std::vector<std::size_t> ranks(const wire::Route& route, const std::vector<std::
   return ranks;
 }
 
+// A player who runs out of a band's edges goes on to the first band's. So that one leads out of the
+// sender's zone, as do those that name the sender alone.
+void add_shelter(wire::Route& route) {
+  if (route.sender.empty()) return;
+  for (wire::Route::Band& band : route.bands) {
+    if (band.edges.size() > 1 || band.edges.front() == route.shelter) continue;
+    if (&band == route.bands.data() || band.edges.front() == route.sender)
+      band.edges.push_back(route.shelter);
+  }
+}
+
+// The bands near the `homes` name as many edges as `elsewhere` does.
 wire::Route shorten(const wire::Route& whole, const std::vector<std::size_t>& homes,
-                    const Address& elsewhere) {
+                    std::span<const Address> elsewhere) {
   const std::vector<std::size_t> rank = ranks(whole, homes);
   const std::vector<Address> choices = whole.named_edges(kMostChoices);
   const auto with_nearest = [&](std::size_t count) {
-    wire::Route route{.speed = whole.speed, .frames = whole.frames};
+    wire::Route route{.speed = whole.speed,
+                      .frames = whole.frames,
+                      .sender = whole.sender,
+                      .shelter = whole.shelter};
     for (std::size_t index = 0; index < rank.size(); ++index) {
       const wire::Route::Band& band = whole.bands[index];
       if (rank[index] < std::min(count, homes.size())) {
         route.bands.push_back(band);
         continue;
       }
-      const Address& edge = rank[index] < count ? band.edges.front() : elsewhere;
-      if (route.bands.empty() ||
-          !std::ranges::equal(route.bands.back().edges, std::span(&edge, 1))) {
-        route.bands.push_back({band.start, {edge}});
+      const auto edges = rank[index] < count ? first_edges(band, elsewhere.size()) : elsewhere;
+      if (route.bands.empty() || !std::ranges::equal(route.bands.back().edges, edges)) {
+        route.bands.push_back({band.start, {edges.begin(), edges.end()}});
       }
     }
+    add_shelter(route);
     add_fallbacks(route, choices);
     return route;
   };
@@ -91,7 +110,8 @@ wire::Route shorten_for_edge(wire::Route whole, const Address& edge) {
       if (choice < edges.size() && edges[choice] == edge) homes.push_back(index);
     }
   }
-  return homes.empty() ? shorten_around(std::move(whole), 0) : shorten(whole, homes, edge);
+  return homes.empty() ? shorten_around(std::move(whole), 0)
+                       : shorten(whole, homes, std::span(&edge, 1));
 }
 
 wire::Route shorten_around(wire::Route whole, Frame frame) {
@@ -99,7 +119,8 @@ wire::Route shorten_around(wire::Route whole, Frame frame) {
   const auto after = std::ranges::upper_bound(whole.bands, frame, {}, &wire::Route::Band::start);
   const std::size_t home =
       (after - whole.bands.begin() + whole.bands.size() - 1) % whole.bands.size();
-  return shorten(whole, {home}, whole.bands[home].edges.front());
+  // With no edge of their own to fall back on, a viewer needs a second zone wherever they start.
+  return shorten(whole, {home}, first_edges(whole.bands[home], whole.shelter.empty() ? 1 : 2));
 }
 
 }  // namespace convoy

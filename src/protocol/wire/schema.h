@@ -218,6 +218,8 @@ void fields(auto& io, Is<Route> auto& route) {
   io.required("frames", route.frames);
   io.required("bands", route.bands);
   io.optional("fallbacks", route.fallbacks);
+  io.optional("sender", route.sender);
+  io.optional("shelter", route.shelter);
   io.check(!route.bands.empty(), "a route needs a band");
   io.check(std::ranges::is_sorted(route.bands, {}, &Route::Band::start), "bands must be sorted");
 }

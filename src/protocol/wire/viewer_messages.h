@@ -274,6 +274,10 @@ struct Route {
   Frame frames = 0;
   std::vector<Band> bands;         // At least one, sorted by start.
   std::vector<Address> fallbacks;  // For when all of a band's edges fail together.
+  // Both are empty unless there are several zones. A viewer whose band does not begin with the
+  // `sender` runs to the `shelter` first, as that band's edges may be lost with the sender's zone.
+  Address sender;
+  Address shelter;
 
   // The edges to ask, in order, for `frame`, when the route was received `age` ago.
   const std::vector<Address>& edges_for(Frame frame, Duration age) const;

@@ -1,12 +1,12 @@
 #include "roles/director/placement.h"
 
 #include <cmath>
-#include <numeric>
 #include <set>
 #include <utility>
 
 #include "base/core/invariant.h"
 #include "roles/director/band_layout.h"
+#include "roles/director/heirs.h"
 #include "roles/director/share.h"
 
 namespace convoy {
@@ -38,18 +38,31 @@ constexpr Duration kNewsTakes = 2s;
 // Long enough for a failure's victims to be reported again.
 constexpr Duration kTidyEvery = 30s;
 
-// One decision. It counts a placed group's viewers against the edge that owns their band, wherever
-// they are now. So a change shows at once, though viewers follow it only over minutes.
+struct Sighting {
+  std::optional<std::size_t> edge;  // None for one that drains.
+  const GroupLoad* load = nullptr;
+};
+using Sightings = std::map<RouteKey, std::vector<Sighting>>;
+
+// The placements as they should be. A legacy stands for each band of one owner, in their order.
+struct Draft {
+  std::vector<std::pair<RouteKey, GroupPlacement>> placements;
+  std::vector<Legacy> legacies;
+};
+
+// One decision, for the students of one zone or for all the others. It counts a placed group's
+// viewers against the edge that owns their band, wherever they are now. So a change shows at once,
+// though viewers follow it only over minutes.
 class Round {
  public:
-  Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports,
+  Round(Duration clock, const Router& router, std::span<const Holding> holdings, Sightings seen,
         bool short_of_slots);
 
   void tidy();
   void follow_rushes();
   void halve_large_bands();
   void even_out();
-  MapDelta changes() const;
+  void add_to(Draft& draft) const;
 
  private:
   struct Edge {
@@ -58,10 +71,6 @@ class Round {
     double owns = 0;
     double coming = 0;  // With a rush.
     double owned_shares() const { return owns / share; }
-  };
-  struct Sighting {
-    std::optional<std::size_t> edge;  // None for one that drains.
-    const GroupLoad* load = nullptr;
   };
   struct Group {
     BandLayout layout;
@@ -72,52 +81,53 @@ class Round {
     bool forgotten = false;
   };
 
-  void consider(GroupKey key, Frame frames, std::vector<Sighting> sightings);
+  double count_guests(const Sightings& seen) const;
+  void consider(const RouteKey& key, Frame frames, std::vector<Sighting> sightings);
   std::optional<Frame> find_herd(const BandLayout& all, const Crowd& rush,
                                  std::optional<Frame> standing) const;
+  bool is_in_pool(const Sighting& sighting) const {
+    return sighting.edge && std::ranges::binary_search(pool_, *sighting.edge);
+  }
   bool is_herds(const Crowd& rush) const { return rush.viewers >= kHerd * share_; }
   bool is_rush(const Crowd& rush) const { return rush.viewers >= kRush || is_herds(rush); }
-  // All of them, from the least `rank` to the greatest.
+  // The pool, from the least `rank` to the greatest.
   template <typename Rank>
   BandLayout::Owners edges_by(Rank rank) const {
-    BandLayout::Owners edges(edges_.size());
-    std::iota(edges.begin(), edges.end(), 0);
+    BandLayout::Owners edges = pool_;
     std::ranges::stable_sort(edges, {}, rank);
     return edges;
   }
   void count_owned();
-  static void own_where_it_is(Frame news, Group& group);
+  void own_where_it_is(Frame news, Group& group) const;
   void clear_the_way(Frame herd, BandLayout& layout) const;
-  void pass_on(GroupKey key, Group& group);
+  void pass_on(const RouteKey& key, Group& group);
   bool give_away_a_band(std::size_t from, BandLayout& layout);
+  std::vector<Legacy> legacies(const RouteKey& key, const Group& group) const;
 
   Duration clock_;
   const Router& router_;
+  const std::vector<std::size_t>& pool_;  // The edges that may own bands, and have shares.
   std::vector<Edge> edges_;
   double share_ = 0;  // The mean.
-  std::map<GroupKey, Group> groups_;
+  std::map<RouteKey, Group> groups_;
 };
 
-Round::Round(Duration clock, const Router& router, const std::map<NodeName, LoadReport>& reports,
-             bool short_of_slots)
-    : clock_(clock), router_(router) {
-  std::vector<Holding> holdings;
-  for (const NodeInfo& edge : router.edges()) {
-    const auto report = reports.find(edge.name);
-    const NodeLoad load = report != reports.end() ? report->second.load : NodeLoad{};
-    holdings.push_back(share::holding(load.used, capacity_of(load.room, edge.capacity)));
-  }
-  for (const double share : share::of(holdings, short_of_slots)) {
-    edges_.push_back({share, holdings[edges_.size()].used});
-    share_ += share / static_cast<double>(holdings.size());
+Round::Round(Duration clock, const Router& router, std::span<const Holding> holdings,
+             Sightings seen, bool short_of_slots)
+    : clock_(clock), router_(router), pool_(router.pool(seen.begin()->first.zone)) {
+  for (const Holding& edge : holdings) edges_.push_back({.holds = edge.used});
+  const auto size = static_cast<double>(pool_.size());
+  const double guests = count_guests(seen);
+  std::vector<Holding> pool;
+  pool.reserve(pool_.size());
+  for (const std::size_t edge : pool_)
+    pool.push_back({holdings[edge].used + guests / size, holdings[edge].room});
+  const std::vector<double> shares = share::of(pool, short_of_slots);
+  for (std::size_t index = 0; index < shares.size(); ++index) {
+    edges_[pool_[index]].share = shares[index];
+    share_ += shares[index] / size;
   }
 
-  std::map<GroupKey, std::vector<Sighting>> seen;
-  for (const auto& [key, placement] : router.map().placements) seen[key];
-  for (const auto& [name, report] : reports) {
-    const auto edge = router.find_edge(name);
-    for (const GroupLoad& load : report.groups) seen[load.group].push_back({edge, &load});
-  }
   for (auto& [key, sightings] : seen) {
     const Frame frames =
         sightings.empty() ? router.map().placements.at(key).frames : sightings.front().load->frames;
@@ -127,7 +137,18 @@ Round::Round(Duration clock, const Router& router, const std::map<NodeName, Load
   }
 }
 
-void Round::consider(GroupKey key, Frame frames, std::vector<Sighting> sightings) {
+// The zone's students who are on other zones' edges, and will come back.
+double Round::count_guests(const Sightings& seen) const {
+  double guests = 0;
+  for (const auto& [key, sightings] : seen) {
+    for (const Sighting& sighting : sightings) {
+      if (sighting.edge && !is_in_pool(sighting)) guests += sighting.load->receiving;
+    }
+  }
+  return guests;
+}
+
+void Round::consider(const RouteKey& key, Frame frames, std::vector<Sighting> sightings) {
   std::vector<Crowd> loose;
   std::vector<Crowd> everyone;
   std::vector<Crowd> rushes;
@@ -256,7 +277,7 @@ void Round::follow_rushes() {
 }
 
 // A herd comes before the map can say where it should go. So the edges that have it own it.
-void Round::own_where_it_is(Frame news, Group& group) {
+void Round::own_where_it_is(Frame news, Group& group) const {
   BandLayout& layout = group.layout;
   if (!layout.owner(layout.band_at(group.rush.phase))) return;
   const Frame start = layout.shift(group.rush.phase, -std::int64_t{news});
@@ -265,7 +286,7 @@ void Round::own_where_it_is(Frame news, Group& group) {
   std::uint32_t largest = 0;
   for (const Sighting& sighting : group.sightings) {
     const Crowd& part = sighting.load->rush;
-    if (sighting.edge && part.viewers > 0 &&
+    if (is_in_pool(sighting) && part.viewers > 0 &&
         distance_ahead(start, part.phase, layout.frames()) < length) {
       holders.push_back(*sighting.edge);
       largest = std::max(largest, part.viewers);
@@ -304,7 +325,7 @@ void Round::clear_the_way(Frame herd, BandLayout& layout) const {
 
 // Those who ask for one frame fill the phases behind one another. Nobody is there yet, so those
 // phases change hands for nothing.
-void Round::pass_on(GroupKey key, Group& group) {
+void Round::pass_on(const RouteKey& key, Group& group) {
   BandLayout& layout = group.layout;
   const double per_frame = group.rush.viewers / nominal_frames_per_second(key.speed);
   Frame end = group.rush.phase;
@@ -374,7 +395,7 @@ void Round::even_out() {
 // fewest boundaries, each of which costs streams and lengthens the route.
 bool Round::give_away_a_band(std::size_t from, BandLayout& layout) {
   const std::size_t lightest =
-      std::ranges::min_element(edges_, {}, &Edge::owned_shares) - edges_.begin();
+      std::ranges::min(pool_, {}, [this](std::size_t edge) { return edges_[edge].owned_shares(); });
   struct Gift {
     std::size_t band = 0;
     std::size_t taker = 0;
@@ -405,9 +426,29 @@ bool Round::give_away_a_band(std::size_t from, BandLayout& layout) {
   return true;
 }
 
-MapDelta Round::changes() const {
-  MapDelta delta;
+// One for each band. Its heir so far is the first successor that the routes name there.
+std::vector<Legacy> Round::legacies(const RouteKey& key, const Group& group) const {
+  const BandLayout& layout = group.layout;
+  std::vector<Legacy> legacies;
+  for (std::size_t band = 0; band < layout.size(); ++band) {
+    const Router::LiveBand& standing = band_of(router_.bands(key), layout.start(band));
+    Legacy& legacy = legacies.emplace_back(Legacy{layout.owners(band).front()});
+    if (standing.owners == 1) legacy.heir = standing.edges.at(1);
+  }
+  for (const Sighting& sighting : group.sightings) {
+    for (const auto* crowds : {&sighting.load->crowds, &sighting.load->classes}) {
+      for (const Crowd& crowd : *crowds) {
+        Legacy& legacy = legacies[layout.band_at(crowd.phase)];
+        (sighting.edge == legacy.owner ? legacy.viewers : legacy.elsewhere) += crowd.viewers;
+      }
+    }
+  }
+  return legacies;
+}
+
+void Round::add_to(Draft& draft) const {
   for (const auto& [key, group] : groups_) {
+    if (group.forgotten) continue;
     const BandLayout& layout = group.layout;
     GroupPlacement placement{.frames = layout.frames(), .herd = group.herd};
     double viewers = 0;
@@ -420,11 +461,56 @@ MapDelta Round::changes() const {
     }
     invariant(is_valid(placement), "bands have owners, and are in order within their lecture");
     invariant(viewers == layout.viewers(), "each viewer is in exactly one band");
-    const auto standing = router_.map().placements.find(key);
-    const bool placed = standing != router_.map().placements.end();
-    if (group.forgotten) {
-      if (placed) delta.placements[key] = std::nullopt;
-    } else if (!placed || standing->second != placement) {
+    draft.placements.emplace_back(key, std::move(placement));
+    if (!router_.spans_zones()) continue;
+    const std::vector<Legacy> all = legacies(key, group);
+    for (std::size_t band = 0; band < layout.size(); ++band) {
+      if (layout.owner(band)) draft.legacies.push_back(all[band]);
+    }
+  }
+}
+
+std::vector<Holding> holdings_of(const Router& router,
+                                 const std::map<NodeName, LoadReport>& reports) {
+  std::vector<Holding> holdings;
+  for (const NodeInfo& edge : router.edges()) {
+    const auto report = reports.find(edge.name);
+    const NodeLoad load = report != reports.end() ? report->second.load : NodeLoad{};
+    holdings.push_back(share::holding(load.used, capacity_of(load.room, edge.capacity)));
+  }
+  return holdings;
+}
+
+std::map<ZoneName, Sightings> sightings_by_zone(const Router& router,
+                                                const std::map<NodeName, LoadReport>& reports) {
+  std::map<ZoneName, Sightings> seen;
+  for (const auto& [key, placement] : router.map().placements) seen[key.zone][key];
+  for (const auto& [name, report] : reports) {
+    const auto edge = router.find_edge(name);
+    for (const GroupLoad& load : report.groups)
+      seen[load.zone][{load.group, load.zone}].push_back({edge, &load});
+  }
+  return seen;
+}
+
+void write_heirs(const Router& router, Draft& draft) {
+  auto legacy = draft.legacies.begin();
+  for (auto& [key, placement] : draft.placements) {
+    for (Band& band : placement.bands) {
+      if (band.owners.size() == 1) band.heir = router.edges()[*(legacy++)->heir].name;
+    }
+  }
+}
+
+MapDelta changes_to(const ClusterMap& map, Draft draft) {
+  MapDelta delta;
+  for (const auto& [key, placement] : map.placements)
+    delta.placements.emplace_hint(delta.placements.end(), key, std::nullopt);
+  for (auto& [key, placement] : draft.placements) {
+    const auto standing = map.placements.find(key);
+    if (standing != map.placements.end() && standing->second == placement) {
+      delta.placements.erase(key);
+    } else {
       delta.placements[key] = std::move(placement);
     }
   }
@@ -437,15 +523,23 @@ MapDelta Placement::decide(Duration clock, const Router& router,
                            const std::map<NodeName, LoadReport>& reports, bool short_of_slots) {
   if (router.edges().empty()) return {};
   if (std::exchange(edges_, reports.size()) != reports.size()) next_tidy_ = clock + kTidyEvery;
-  Round round(clock, router, reports, short_of_slots);
-  if (clock >= next_tidy_) {
-    next_tidy_ = clock + kTidyEvery;
-    round.tidy();
+  const bool tidies = clock >= next_tidy_;
+  if (tidies) next_tidy_ = clock + kTidyEvery;
+  const std::vector<Holding> holdings = holdings_of(router, reports);
+  Draft draft;
+  for (auto& [zone, seen] : sightings_by_zone(router, reports)) {
+    Round round(clock, router, holdings, std::move(seen), short_of_slots);
+    if (tidies) round.tidy();
+    round.follow_rushes();
+    round.halve_large_bands();
+    round.even_out();
+    round.add_to(draft);
   }
-  round.follow_rushes();
-  round.halve_large_bands();
-  round.even_out();
-  return round.changes();
+  if (router.spans_zones()) {
+    name_heirs(router.edges(), holdings, draft.legacies);
+    write_heirs(router, draft);
+  }
+  return changes_to(router.map(), std::move(draft));
 }
 
 }  // namespace convoy

@@ -266,12 +266,14 @@ void Roster::review_slots(double reserve_nodes) {
 void Roster::review_shares() {
   std::vector<Entry*> edges;
   std::vector<Holding> holdings;
+  std::vector<ZoneName> zones;
   for (auto& [name, entry] : entries_) {
     if (entry.info.role != NodeRole::kEdge || !entry.takes_load()) continue;
     edges.push_back(&entry);
+    zones.push_back(entry.info.zone);
     holdings.push_back(share::holding(entry.used, entry.capacity()));
   }
-  const std::vector<double> shares = share::of(holdings, short_of_slots_);
+  const std::vector<double> shares = share::within_zones(holdings, zones, short_of_slots_);
   for (std::size_t edge = 0; edge < edges.size(); ++edge) {
     Entry& entry = *edges[edge];
     invariant(shares[edge] > 0, "every edge that takes viewers has a share");

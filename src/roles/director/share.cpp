@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 namespace convoy::share {
 namespace {
@@ -39,6 +40,21 @@ std::vector<double> of(std::span<const Holding> edges, bool short_of_slots) {
     const double least = std::min(kLeastViewers, kLeastOfRoom * edge.room);
     const double share = std::min(std::max(part, least), most);
     shares.push_back(short_of_slots ? std::max(share, edge.room / kHeavy) : share);
+  }
+  return shares;
+}
+
+std::vector<double> within_zones(std::span<const Holding> edges, std::span<const ZoneName> zones,
+                                 bool short_of_slots) {
+  std::vector<double> shares = of(edges, short_of_slots);
+  std::map<std::string_view, std::vector<std::size_t>> by_zone;
+  for (std::size_t edge = 0; edge < edges.size(); ++edge) by_zone[zones[edge]].push_back(edge);
+  for (const auto& [zone, members] : by_zone) {
+    std::vector<Holding> holdings;
+    for (const std::size_t edge : members) holdings.push_back(edges[edge]);
+    const std::vector<double> local = of(holdings, short_of_slots);
+    for (std::size_t index = 0; index < members.size(); ++index)
+      shares[members[index]] = std::max(shares[members[index]], local[index]);
   }
   return shares;
 }

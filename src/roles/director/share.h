@@ -30,5 +30,9 @@ double harmless(const Holding& edge);
 // In the order of `edges`, each of which has room. Spreading a lecture costs streams, so while the
 // stream servers are `short_of_slots`, an edge's share is all that it has room for.
 std::vector<double> of(std::span<const Holding> edges, bool short_of_slots);
+// The same, or an edge's share of its zone's viewers if that is more. `zones` has each edge's. So a
+// zone that has more students than others, or has taken in a lost one's, is not crowded as a whole.
+std::vector<double> within_zones(std::span<const Holding> edges, std::span<const ZoneName> zones,
+                                 bool short_of_slots);
 
 }  // namespace convoy::share

@@ -2,12 +2,14 @@
 
 #include "merging/planner/settings.h"
 #include "roles/edge/connections.h"
+#include "roles/edge/route_keys.h"
 
 namespace convoy {
 
 Edge::Edge(Network& network, PositionStore& store, const EdgeDirectory& directory,
            const Library& library, const EdgeSettings& settings, std::uint32_t seed)
-    : connections_(
+    : directory_(directory),
+      connections_(
           std::make_unique<Connections>(network, store, directory, library, settings, seed)) {
   validate(settings.planner);
 }
@@ -52,7 +54,7 @@ std::vector<StreamSample> Edge::sample_streams(Time now) const {
     samples.push_back({stream.group().routed(), stream.lecture().frames, id,
                        std::max(position, 0.0), stream.schedule().drift,
                        static_cast<std::uint32_t>(stream.audience_size()), now - stream.created,
-                       stream.running()});
+                       stream.running(), route_key(stream, directory_).zone});
   }
   return samples;
 }

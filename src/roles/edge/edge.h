@@ -57,6 +57,7 @@ class Edge : public ViewerLinkHandler, public Actor {
   Time poll(Time now) override;
 
  private:
+  const EdgeDirectory& directory_;
   std::unique_ptr<Connections> connections_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "roles/edge/route_keys.h"
+
 namespace convoy {
 namespace {
 
@@ -26,7 +28,7 @@ Time Handovers::poll(Time now, bool room_in_doubt) {
   for (const auto& [id, stream] : table_.streams()) {
     if (offers_left == 0) break;
     if (!may_offer(now, stream)) continue;
-    const GroupKey group = stream.group().routed();
+    const RouteKey group = route_key(stream, directory_);
     const std::vector<Viewer*>& members = stream.members();
     const std::size_t count =
         mover_.viewers_to_offer({.viewers = members.size(),
@@ -59,8 +61,8 @@ Handovers::Failures Handovers::failures_of(const SharedStream& stream) const {
 }
 
 // Only an edge that is being left must get its viewers away, wherever to.
-std::optional<Address> Handovers::next_edge(Time now, GroupKey group, Frame frames, double position,
-                                            std::size_t failed) const {
+std::optional<Address> Handovers::next_edge(Time now, const RouteKey& group, Frame frames,
+                                            double position, std::size_t failed) const {
   const auto other = failed > 0 && leaving()
                          ? directory_.refuge(now, group, frames, position, failed)
                          : std::nullopt;
@@ -73,7 +75,7 @@ void Handovers::find_strays(Time now) {
     const bool suspected = mover_.is_new(now - stream.created) || before.contains(id);
     // Until it runs it has no position, and is looked at again.
     if (stream.running()
-            ? directory_.is_stray(now, stream.group().routed(), stream.lecture().frames,
+            ? directory_.is_stray(now, route_key(stream, directory_), stream.lecture().frames,
                                   stream.schedule().position(now), suspected)
             : suspected) {
       strays_.insert(id);
@@ -126,7 +128,7 @@ bool Handovers::offer_refuge(Time now, SharedStream& stream, const std::vector<V
   if (!stream.running()) return false;
   if (ends_too_soon(now, stream)) return true;
   const std::optional<Address> edge =
-      directory_.refuge(now, stream.group().routed(), stream.lecture().frames,
+      directory_.refuge(now, route_key(stream, directory_), stream.lecture().frames,
                         stream.schedule().position(now), failures_of(stream).count);
   if (edge) offer(now, stream, viewers, *edge);
   return edge.has_value();
@@ -154,8 +156,9 @@ void Handovers::move_on(Time now, Viewer& viewer) {
                           viewer.patience.until() > now + promise::kRecovery;
   if (viewer.fed() && !asks_again) return plays_.end_patience(now, viewer);
   if (viewer.request || !viewer.writer || now < viewer.told.next_idle_offer_) return;
-  const std::optional<Address> edge = next_edge(now, viewer.group->routed(), viewer.lecture.frames,
-                                                viewer.acknowledged, viewer.told.idle_offers_);
+  const std::optional<Address> edge =
+      next_edge(now, route_key(viewer, directory_), viewer.lecture.frames, viewer.acknowledged,
+                viewer.told.idle_offers_);
   if (!edge) return;
   viewer.told.next_idle_offer_ = now + kIdleOfferEvery + rest_after(++viewer.told.idle_offers_);
   if (viewer.fed()) return plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});

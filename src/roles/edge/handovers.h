@@ -37,7 +37,7 @@ class Handovers {
   bool leaving() const { return directory_.draining() || cannot_save(); }
   Duration rest_after(std::size_t failures) const;
   Failures failures_of(const SharedStream& stream) const;
-  std::optional<Address> next_edge(Time now, GroupKey group, Frame frames, double position,
+  std::optional<Address> next_edge(Time now, const RouteKey& group, Frame frames, double position,
                                    std::size_t failed) const;
   void find_strays(Time now);
   void settle_offers(Time now);

@@ -13,10 +13,12 @@ constexpr std::size_t kMostSweeps = 10;
 // Bands move with the clock. Within this time they move by a frame or two.
 constexpr Duration kTextLife = 40ms;
 
+RouteKey key_of(const Viewer& viewer) { return {*viewer.group, viewer.grant.zone}; }
+
 }  // namespace
 
 void RouteNotices::send_if_owed(Time now, Viewer& viewer) {
-  const GroupKey group = viewer.group->routed();
+  const RouteKey group = key_of(viewer);
   const std::uint64_t revision = directory_.route_revision(group);
   Notice& notice = notices_[group];
   if (std::exchange(notice.last_sweep, sweep_) != sweep_) notice.revision_at_sweep = revision;
@@ -46,7 +48,7 @@ void RouteNotices::begin_sweep() {
 
 void RouteNotices::write(Time now, const Viewer& viewer, Notice& notice) const {
   notice.text = make_bytes(wire::encode(
-      wire::EdgeMessage(directory_.route(now, viewer.group->routed(), viewer.lecture.frames))));
+      wire::EdgeMessage(directory_.route(now, key_of(viewer), viewer.lecture.frames))));
   notice.text_expires = now + kTextLife;
 }
 

@@ -35,7 +35,7 @@ class RouteNotices {
 
   const EdgeDirectory& directory_;
   Sender& sender_;
-  std::map<GroupKey, Notice> notices_;
+  std::map<RouteKey, Notice> notices_;
   std::uint64_t sweep_ = 1;
 };
 

@@ -19,7 +19,7 @@ EdgeChooser::EdgeChooser(Context& context, Time now, LectureId lecture)
 }
 
 Choices EdgeChooser::choose(Time now, Frame frame, SpeedPercent speed, const EdgeLink* present,
-                            bool unheard) {
+                            bool unheard, bool fleeing) {
   if (!trusted_ || route_.speed != speed)
     learn(now, shorten_around(context_.host.route_from(now, {lecture_, speed}, frame), frame));
   std::vector<Address> edges;
@@ -28,6 +28,9 @@ Choices EdgeChooser::choose(Time now, Frame frame, SpeedPercent speed, const Edg
   };
   if (!route_.bands.empty()) {
     const std::vector<Address>& routed = route_.edges_for(frame, now - received_);
+    if (fleeing && !route_.sender.empty() && !route_.shelter.empty() &&
+        routed.front() != route_.sender)
+      add(route_.shelter);
     // If the owner is slow or declines, an open connection is the quickest rival.
     add(routed.front());
     if (present != nullptr) add(present->address());

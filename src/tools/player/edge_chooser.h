@@ -18,8 +18,10 @@ class EdgeChooser {
 
   Frame lecture_frames() const { return route_.frames; }
   // The owner, the `present` edge, the successors, former edges and the fallbacks, with suspects
-  // last. Any edge will serve. A player that is `unheard` tries one fallback in each round.
-  Choices choose(Time now, Frame frame, SpeedPercent speed, const EdgeLink* present, bool unheard);
+  // last. Any edge will serve. A player that is `unheard` tries one fallback in each round. One
+  // that is `fleeing` from its edge may have a shelter to ask first.
+  Choices choose(Time now, Frame frame, SpeedPercent speed, const EdgeLink* present, bool unheard,
+                 bool fleeing = false);
 
   void learn(Time now, const wire::Route& route);
   // The next choice starts from the host's route.

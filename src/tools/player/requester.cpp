@@ -13,7 +13,8 @@ EdgeLink* Requester::find(LinkId link) const {
 
 void Requester::ask(Time now, wire::Play play, Frame near, bool urgent, const EdgeLink* trusted,
                     const EdgeLink* doubted) {
-  Choices choices = chooser_.choose(now, near, play.speed, trusted, unheard_);
+  const bool fleeing = trusted == nullptr && play.reason == wire::PlayReason::kRecover;
+  Choices choices = chooser_.choose(now, near, play.speed, trusted, unheard_, fleeing);
   std::vector<Address>& edges = choices.edges;
   const EdgeLink* open = kept_.newest_refuser() != nullptr ? kept_.newest_refuser() : trusted;
   if (now < cluster_full_until_ && open != nullptr) {
@@ -30,7 +31,8 @@ void Requester::ask(Time now, wire::Play play, Frame near, bool urgent, const Ed
 
 void Requester::stand_by(Time now, const wire::Play& viewing, Frame near, const EdgeLink& present) {
   if (request_) return;
-  std::vector<Address> edges = chooser_.choose(now, near, viewing.speed, nullptr, unheard_).edges;
+  std::vector<Address> edges =
+      chooser_.choose(now, near, viewing.speed, nullptr, unheard_, /*fleeing=*/true).edges;
   std::erase(edges, present.address());
   if (!edges.empty()) kept_.stand_by(context_, now, edges.front(), viewing.lecture);
 }

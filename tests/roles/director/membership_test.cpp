@@ -44,7 +44,7 @@ class Membership : public ::testing::Test {
   }
 
   ControlPlane plane{2, 6, 8};
-  std::map<GroupKey, GroupPlacement> placements;
+  std::map<RouteKey, GroupPlacement> placements;
   NodeName leader;
   NodeName standby;
   Duration clock_offset{};

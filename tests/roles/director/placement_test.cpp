@@ -142,6 +142,36 @@ TEST(Placement, LeavesRoomForAnyEdgesViewers) {
   }
 }
 
+AudienceModel night_in_zones(int edges, std::uint64_t seed) {
+  AudienceModel model(edges, kCapacity, kParty, seed, /*zones=*/3);
+  const double viewers = edges * kCapacity * 0.55;
+  for (int second = 0; second < 100; ++second) {
+    model.add_catalogue(viewers * 0.75 / 100);
+    model.step();
+  }
+  arrive(model, viewers / 4, 200, true);
+  return model;
+}
+
+// The others are then 83% full on average.
+TEST(Placement, LeavesRoomForAnyZonesViewers) {
+  for (const int edges : {6, 12, 30}) {
+    for (const int zone : {1, 2, 3}) {
+      AudienceModel model = night_in_zones(edges, zone);
+      model.kill_zone("zone-" + std::to_string(zone));
+      EXPECT_LE(model.fullest_edge(), 1.0) << "zone " << zone << " of " << edges << " edges";
+    }
+  }
+}
+
+TEST(Placement, SeldomChangesAnHeirUnderASteadyAudience) {
+  AudienceModel model = night_in_zones(12, 1);
+  model.run(60);
+  model.totals = {};
+  model.run(600);
+  EXPECT_LT(model.totals.standbys_moved, 4000);
+}
+
 TEST(Placement, GathersAShrinkingAudienceAndThenForgetsIt) {
   AudienceModel model = settled_lecture(12, 20'000);
   const std::size_t bands = model.bands(kLecture);

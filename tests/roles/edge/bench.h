@@ -80,17 +80,17 @@ class FakeStore : public PositionStore {
 
 struct FakeDirectory : EdgeDirectory {
   std::uint64_t revision() const override { return changes; }
-  std::uint64_t route_revision(GroupKey) const override { return changes; }
+  std::uint64_t route_revision(const RouteKey&) const override { return changes; }
   std::vector<StreamServerEntry> stream_servers() const override { return servers; }
   bool draining() const override { return drain_to.has_value(); }
   bool stranded() const override { return false; }
   bool others_can_save(Time) const override { return others_save; }
-  wire::Route route(Time, GroupKey group, Frame frames) const override {
+  wire::Route route(Time, const RouteKey& group, Frame frames) const override {
     wire::Route route{group.speed, frames};
     for (Frame band = 0; band < bands; ++band) route.bands.push_back({band, {"edge"}});
     return route;
   }
-  std::optional<Address> better_edge(Time, GroupKey, Frame, double) const override {
+  std::optional<Address> better_edge(Time, const RouteKey&, Frame, double) const override {
     return drain_to;
   }
   double reserve_nodes() const override { return reserve; }

@@ -36,13 +36,16 @@ Duration time_of(const std::function<void()>& work) {
 }  // namespace
 
 AudienceModel::AudienceModel(int edges, std::uint32_t capacity, std::uint32_t party,
-                             std::uint64_t seed)
+                             std::uint64_t seed, int zones)
     : capacity_(capacity), party_(party), random_(seed), movers_(edges) {
   MapDelta delta;
   for (int index = 0; index < edges; ++index) {
     const NodeName name = "edge-" + std::to_string(index);
     delta.nodes[name] =
-        NodeInfo{.name = name, .address = name + ".example:7400", .capacity = capacity};
+        NodeInfo{.name = name,
+                 .address = name + ".example:7400",
+                 .capacity = capacity,
+                 .zone = zones > 0 ? "zone-" + std::to_string(1 + index % zones) : ""};
   }
   for (const auto& [name, node] : delta.nodes) names_.push_back(name);
   router_.apply(delta);
@@ -95,12 +98,22 @@ void AudienceModel::thin(double probability) {
   std::erase_if(parties_, [&](const Party&) { return happens(random_, probability); });
 }
 
-void AudienceModel::kill_edge(const NodeName& name) {
-  router_.apply({.nodes = {{name, std::nullopt}}});
+void AudienceModel::kill_edge(const NodeName& name) { kill({.nodes = {{name, std::nullopt}}}); }
+
+void AudienceModel::kill_zone(const ZoneName& zone) {
+  MapDelta edges;
+  for (const NodeInfo& edge : router_.edges()) {
+    if (edge.zone == zone) edges.nodes[edge.name] = std::nullopt;
+  }
+  kill(edges);
+}
+
+void AudienceModel::kill(const MapDelta& edges) {
+  router_.apply(edges);
   roster_ = {};
   for (const NodeInfo& edge : router_.edges()) roster_.expect({}, edge);
   for (Party& party : parties_) {
-    if (*party.edge == name) route(party);
+    if (edges.nodes.contains(*party.edge)) route(party);
     party.overlap_left = 0;
   }
 }
@@ -180,9 +193,22 @@ void AudienceModel::step() {
   if (!delta.empty()) publish(delta);
 }
 
+// Of each party in the groups that change.
+std::vector<std::size_t> AudienceModel::first_successors(const MapDelta& delta) const {
+  std::vector<std::size_t> successors;
+  for (const Party& party : parties_) {
+    if (!delta.placements.contains(party.lecture)) continue;
+    const Frame phase = phase_of(party.position, clock_, kNormalSpeed, kSyntheticFrames);
+    const std::vector<std::size_t>& edges = band_of(router_.bands(party.lecture), phase).edges;
+    successors.push_back(edges[1 % edges.size()]);
+  }
+  return successors;
+}
+
 // Over the link, as that refuses an invalid placement.
 void AudienceModel::publish(const MapDelta& delta) {
   const control::Delta message = control::encode(delta, router_.map());
+  const std::vector<std::size_t> before = first_successors(delta);
   totals.longest_following =
       std::max(totals.longest_following, time_of([&] {
                  const auto decoded = control::decode(message, router_.map());
@@ -192,6 +218,9 @@ void AudienceModel::publish(const MapDelta& delta) {
                  router_.apply(*decoded);
                  for (const auto& [group, placement] : delta.placements) router_.bands(group);
                }));
+  const std::vector<std::size_t> after = first_successors(delta);
+  for (std::size_t index = 0; index < after.size(); ++index)
+    totals.standbys_moved += after[index] != before[index] ? party_ : 0;
   totals.changes += delta.placements.size();
   totals.delta_bytes += message.ByteSizeLong();
 }

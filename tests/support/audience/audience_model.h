@@ -15,8 +15,9 @@ namespace convoy::testing {
 class AudienceModel {
  public:
   struct Totals {
-    std::uint64_t handed_over = 0;  // Viewers.
-    std::uint64_t changes = 0;      // Of a group's placement.
+    std::uint64_t handed_over = 0;     // Viewers.
+    std::uint64_t standbys_moved = 0;  // Viewers whose band got another first successor.
+    std::uint64_t changes = 0;         // Of a group's placement.
     std::uint64_t delta_bytes = 0;
     std::uint64_t report_bytes = 0;  // Of all the edges.
     // Processor time: the director's to read those reports, and one edge's to follow a change.
@@ -26,7 +27,9 @@ class AudienceModel {
     double peak_over_mean = 0;
   };
 
-  AudienceModel(int edges, std::uint32_t capacity, std::uint32_t party, std::uint64_t seed);
+  // The edges are dealt over the `zones`, which are called zone-1 and so on.
+  AudienceModel(int edges, std::uint32_t capacity, std::uint32_t party, std::uint64_t seed,
+                int zones = 0);
 
   // They start at position 0, or else anywhere. A fraction of a party carries over to the next
   // call.
@@ -37,6 +40,7 @@ class AudienceModel {
   void thin(double probability);
   // Its viewers go to their successors.
   void kill_edge(const NodeName& name);
+  void kill_zone(const ZoneName& zone);
   void forget_history() { placement_ = {}; }
 
   // Viewers skip about 18 times an hour, and start again when they finish.
@@ -74,9 +78,11 @@ class AudienceModel {
   };
 
   const NodeName* intern(const NodeInfo& edge) const;
+  void kill(const MapDelta& edges);
   void route(Party& party);
   void move_on(Party& party);
   std::map<NodeName, LoadReport> reports();
+  std::vector<std::size_t> first_successors(const MapDelta& delta) const;
   void publish(const MapDelta& delta);
 
   std::uint32_t capacity_;

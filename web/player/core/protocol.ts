@@ -101,6 +101,9 @@ export interface Route {
   bands: { start: number; edges: string[] }[];
   /** For when all of a band's edges fail together. */
   fallbacks?: string[];
+  /** A viewer whose band does not begin with the `sender` runs to the `shelter`, in another zone. */
+  sender?: string;
+  shelter?: string;
 }
 
 export type RefusalReason =

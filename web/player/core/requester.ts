@@ -68,6 +68,7 @@ export class Requester {
       play.speed,
       trusted?.edge,
       this.unheard,
+      !trusted && play.reason === "recover",
     );
     const open = this.kept.newestRefuser ?? trusted;
     if (this.environment.now() < this.clusterFullUntil && open) routed.unshift(open.edge);
@@ -81,7 +82,8 @@ export class Requester {
 
   /** Keeps a connection to the edge that a recovery from `present` would ask first. */
   standBy({ lecture, speed }: Play, near: number, present: Link): void {
-    const successor = this.routes.choose(near, speed).find((edge) => edge !== present.edge);
+    const { edges } = this.routes.choices(near, speed, undefined, false, true);
+    const successor = edges.find((edge) => edge !== present.edge);
     if (successor && !this.request) this.kept.standBy(successor, lecture, this.events);
   }
 

@@ -85,12 +85,15 @@ export class Routes {
   /**
    * The owner, the `present` edge, which is its quickest rival, the successors, former edges and the
    * fallbacks, with suspects last. Any edge serves, so another speed's route will do. A player that is
-   * `unheard` tries one fallback in each round.
+   * `unheard` tries one fallback in each round. One that is `fleeing` from its edge may have a shelter
+   * to ask first.
    */
-  choices(frame: number, speed: number, present?: string, unheard = false): Choices {
+  choices(frame: number, speed: number, present?: string, unheard = false, fleeing = false): Choices {
     const now = this.environment.now();
     const { route, received } = this.bySpeed.get(speed) ?? { route: this.latest, received: now };
-    const routed = edgesFor(route, frame, now - received);
+    let routed = edgesFor(route, frame, now - received);
+    if (fleeing && route.sender && route.shelter && routed[0] !== route.sender)
+      routed = [...new Set([route.shelter, ...routed])];
     const usual = [...new Set([...routed, ...this.all()])].slice(0, MOST_CHOICES);
     let fallbacks = usual
       .splice(Math.max(routed.length, LEAST_CHOICES))
