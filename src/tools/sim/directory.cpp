@@ -11,12 +11,15 @@ namespace {
 // This is half way from the mean of the two to their worst.
 constexpr Duration kNewsTakes = 1500ms;
 
-ClusterMap map_of(std::uint32_t edges, std::uint32_t capacity) {
+ClusterMap map_of(std::uint32_t edges, std::uint32_t capacity, std::uint32_t zones) {
   ClusterMap map;
   for (std::uint32_t edge = 0; edge < edges; ++edge) {
     // Names as long as real addresses, since a route's size decides how much of it is sent.
     const NodeName name = fmt::format("edge-{}", edge);
-    map.nodes[name] = {.name = name, .address = name + ".example:7400", .capacity = capacity};
+    map.nodes[name] = {.name = name,
+                       .address = name + ".example:7400",
+                       .capacity = capacity,
+                       .zone = zone_name(zones > 0 ? 1 + edge % zones : 0)};
   }
   return map;
 }
@@ -24,13 +27,17 @@ ClusterMap map_of(std::uint32_t edges, std::uint32_t capacity) {
 }  // namespace
 
 Directory::Directory(std::uint32_t edges, std::uint32_t edge_capacity,
-                     std::vector<std::uint32_t> rooms)
+                     std::vector<std::uint32_t> rooms, std::uint32_t zones)
     : capacity_(edge_capacity),
       rooms_(std::move(rooms)),
-      decided_(map_of(edges, edge_capacity)),
+      decided_(map_of(edges, edge_capacity, zones)),
       known_(decided_.map()),
       edges_(known_.edges()) {
-  for (const NodeInfo& edge : edges_) roster_.expect({}, edge);
+  for (const NodeInfo& edge : edges_) {
+    roster_.expect({}, edge);
+    ZoneNumber& zone = zones_.emplace_back();
+    while (zone_name(zone) != edge.zone) ++zone;
+  }
 }
 
 EdgeIndex Directory::index_of(std::string_view name) const {
@@ -38,7 +45,7 @@ EdgeIndex Directory::index_of(std::string_view name) const {
 }
 
 std::vector<EdgeIndex> Directory::choices(Time now, const StudentId& student,
-                                          std::optional<EdgeIndex> present, GroupKey group,
+                                          std::optional<EdgeIndex> present, const RouteKey& group,
                                           Frame frames, double position) {
   const Duration clock = now.time_since_epoch();
   const auto frame = static_cast<Frame>(position);
@@ -50,20 +57,25 @@ std::vector<EdgeIndex> Directory::choices(Time now, const StudentId& student,
     held = {revision, now, route.value_or(wire::Route{})};
   }
   std::vector<EdgeIndex> choices;
-  for (const Address& address : held.route.edges_for(frame, now - held.sent)) {
-    choices.push_back(index_of(address.substr(0, address.find('.'))));
-  }
+  const auto edge_at = [this](std::string_view address) {
+    return index_of(address.substr(0, address.find('.')));
+  };
+  for (const Address& address : held.route.edges_for(frame, now - held.sent))
+    choices.push_back(edge_at(address));
   if (present && choices.front() != *present) {
     std::erase(choices, *present);
     choices.insert(choices.begin() + 1, *present);
+    if (is_lost(*present) && !held.route.shelter.empty())
+      choices.insert(choices.begin(), edge_at(held.route.shelter));
   }
   return choices;
 }
 
 std::optional<EdgeIndex> Directory::better_edge(Time now, EdgeIndex here,
                                                 const StreamSample& stream) const {
-  const NodeInfo* better = known_.better_edge(edges_[here].name, now.time_since_epoch(),
-                                              stream.group, stream.lecture_frames, stream.position);
+  const NodeInfo* better =
+      known_.better_edge(edges_[here].name, now.time_since_epoch(), stream.route_key(),
+                         stream.lecture_frames, stream.position);
   return better != nullptr ? std::optional(index_of(better->name)) : std::nullopt;
 }
 
@@ -76,15 +88,17 @@ void Directory::report(Time now, EdgeIndex edge, std::uint32_t viewers,
 }
 
 void Directory::lose(Time now, EdgeIndex edge) {
-  lost_ = edge;
+  lost_.push_back(edge);
   loss_noticed_ = now + control::kSilenceLimit;
 }
 
 void Directory::decide(Time now) {
-  if (lost_ && now >= loss_noticed_) {
+  if (now >= loss_noticed_) {
     loss_noticed_ = kNever;
-    reports_.erase(edges_[*lost_].name);
-    publish(now, {.nodes = {{edges_[*lost_].name, std::nullopt}}});
+    for (const EdgeIndex edge : lost_) {
+      reports_.erase(edges_[edge].name);
+      publish(now, {.nodes = {{edges_[edge].name, std::nullopt}}});
+    }
     roster_ = {};
     for (const NodeInfo& edge : decided_.edges()) {
       roster_.expect(now, edge);

@@ -6,6 +6,7 @@
 
 #include "roles/director/placement.h"
 #include "roles/director/roster.h"
+#include "tools/sim/zones.h"
 
 namespace convoy::sim {
 
@@ -17,7 +18,8 @@ class Directory {
   static constexpr Duration kDecideEvery = 1s;
 
   // The edges take the `rooms` in turn, as if they had measured them.
-  Directory(std::uint32_t edges, std::uint32_t edge_capacity, std::vector<std::uint32_t> rooms);
+  Directory(std::uint32_t edges, std::uint32_t edge_capacity, std::vector<std::uint32_t> rooms,
+            std::uint32_t zones);
 
   // A lost one keeps its index.
   std::size_t edges() const { return edges_.size(); }
@@ -25,22 +27,24 @@ class Directory {
   const Roster::Entry& standing(EdgeIndex edge) const {
     return roster_.entries().at(edges_[edge].name);
   }
-  bool is_placed(GroupKey group) const { return known_.map().placements.contains(group); }
+  ZoneNumber zone_of(EdgeIndex edge) const { return zones_[edge]; }
+  bool routes_home(const ZoneName& home) const { return known_.routes_home(home); }
+  bool is_placed(const RouteKey& group) const { return known_.map().placements.contains(group); }
   bool is_stray(Time now, EdgeIndex here, const StreamSample& stream, bool suspected) const {
-    return known_.is_stray(edges_[here].name, now.time_since_epoch(), stream.group,
+    return known_.is_stray(edges_[here].name, now.time_since_epoch(), stream.route_key(),
                            stream.lecture_frames, stream.position, suspected);
   }
   // The edges that a player asks, in order. One that has none goes by its page's route.
   std::vector<EdgeIndex> choices(Time now, const StudentId& student,
-                                 std::optional<EdgeIndex> present, GroupKey group, Frame frames,
-                                 double position);
+                                 std::optional<EdgeIndex> present, const RouteKey& group,
+                                 Frame frames, double position);
   std::optional<EdgeIndex> better_edge(Time now, EdgeIndex here, const StreamSample& stream) const;
 
   void report(Time now, EdgeIndex edge, std::uint32_t viewers,
               std::span<const StreamSample> streams);
   // The edge falls silent, and leaves the map once the director has noticed.
   void lose(Time now, EdgeIndex edge);
-  bool is_lost(EdgeIndex edge) const { return edge == lost_; }
+  bool is_lost(EdgeIndex edge) const { return std::ranges::count(lost_, edge) != 0; }
   // After the reports.
   void decide(Time now);
   void spread_news(Time now);
@@ -63,13 +67,14 @@ class Directory {
   Router decided_;
   Router known_;
   std::vector<NodeInfo> edges_;  // Sorted by name.
-  std::optional<EdgeIndex> lost_;
+  std::vector<ZoneNumber> zones_;
+  std::vector<EdgeIndex> lost_;
   Time loss_noticed_ = kNever;
   std::deque<std::pair<Time, MapDelta>> news_;
   Roster roster_;
   Placement placement_;
   std::map<NodeName, LoadReport> reports_;
-  std::map<std::pair<GroupKey, EdgeIndex>, SentRoute> routes_;
+  std::map<std::pair<RouteKey, EdgeIndex>, SentRoute> routes_;
 };
 
 }  // namespace convoy::sim

@@ -20,8 +20,8 @@ EdgeIndex Edges::choose_edge(Time now, ViewerId viewer, GroupKey key, double pos
     return 0;
   }
   const std::vector<EdgeIndex> choices =
-      directory_.choices(now, trace_.students[viewer], doors_.edge_of(viewer), key,
-                         trace_.frames_of(key.lecture), position);
+      directory_.choices(now, trace_.students[viewer], doors_.edge_of(viewer),
+                         {key, zone_name(homes_[viewer])}, trace_.frames_of(key.lecture), position);
   const Doors::Outcome outcome = doors_.ask(now, viewer, choices, directory_);
   counts.add(kConnections, outcome.dialled);
   counts.add(kOverflows, outcome.overflowed ? 1 : 0);
@@ -37,7 +37,8 @@ void Edges::follow_map(Time now) {
     if (stream.group == nullptr) continue;
     samples[stream.group->edge].push_back(
         {stream.group->key, stream.group->frames, stream.id, stream.position_at(now), stream.drift,
-         static_cast<std::uint32_t>(stream.receivers.size()), now - stream.opened});
+         static_cast<std::uint32_t>(stream.receivers.size()), now - stream.opened, /*running=*/true,
+         route_zone(stream)});
   }
   if (now >= next_report_) report(now, samples);
 
@@ -77,22 +78,28 @@ void Edges::report(Time now, const std::vector<std::vector<StreamSample>>& sampl
   }
   fill.mean /= live;
   directory_.decide(now);
+  count_crossings(Directory::kDecideEvery);
 }
 
 void Edges::lose_edge(Time now) {
-  const EdgeIndex lost = doors_.busiest();
-  directory_.lose(now, lost);
+  const EdgeIndex busiest = doors_.busiest();
+  for (EdgeIndex edge = 0; edge < directory_.edges(); ++edge) {
+    const bool beside = directory_.zone_of(edge) == directory_.zone_of(busiest);
+    if (options_.with_its_zone ? beside : edge == busiest) directory_.lose(now, edge);
+  }
+  const auto is_lost = [this](EdgeIndex edge) { return directory_.is_lost(edge); };
   for (Stream& stream : streams_) {
-    if (stream.group == nullptr || stream.group->edge != lost) continue;
+    if (stream.group == nullptr || !is_lost(stream.group->edge)) continue;
     const GroupKey key = stream.group->key;
     std::vector<EdgeIndex> successors =
-        directory_.choices(now, {}, lost, key, stream.group->frames, stream.position_at(now));
-    std::erase(successors, lost);
+        directory_.choices(now, {}, stream.group->edge, {key, route_zone(stream)},
+                           stream.group->frames, stream.position_at(now));
+    std::erase_if(successors, is_lost);
     successors.push_back(doors_.emptiest(directory_));
     move(now, stream, group_on(successors.front(), key));
   }
   for (ViewerId viewer = 0; viewer < sockets_.size(); ++viewer) {
-    if (doors_.edge_of(viewer) != lost) continue;
+    if (const auto edge = doors_.edge_of(viewer); !edge || !is_lost(*edge)) continue;
     doors_.leave(viewer);
     const Socket socket = sockets_[viewer];
     if (socket.state != Socket::kWaiting) continue;

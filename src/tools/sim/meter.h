@@ -21,6 +21,10 @@ enum Quantity : std::uint8_t {
   kOverflows,  // Requests that their first choice did not serve.
   kRefusals,
   kRateChanges,
+  kCrossingSeconds,  // Of the streams: from a server in another zone than the edge's.
+  kCrossingBytes,
+  kHomeSeconds,  // Of listed students' last hop: from an edge of their own zone,
+  kAwaySeconds,  // and from another's.
   kQuantities,
 };
 

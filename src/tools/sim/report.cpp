@@ -50,6 +50,10 @@ void add_lines(Json& json, const Figures& figures, Duration span) {
   for (const Line& line : lines_of(figures, span)) json[line.key] = line.value;
 }
 
+double share_at_home(const Totals& totals) {
+  return ratio(totals[kHomeSeconds], totals[kHomeSeconds] + totals[kAwaySeconds]);
+}
+
 std::string cell(const Line& line) {
   return line.percent ? fmt::format("{:.2f}%", 100 * line.value)
                       : fmt::format("{:.1f} ", line.value);
@@ -80,6 +84,13 @@ Json to_json(const Report& report, const Options& options) {
     json["fullest_edge"] = {{"viewers", report.fullest_edge_viewers},
                             {"over_mean", report.fullest_edge_over_mean}};
   }
+  const Totals& span = report.cluster.totals;
+  if (options.zones.count > 0) {
+    json["between_zones"] = {
+        {"streams", span[kCrossingSeconds] / to_seconds(report.to - report.from)},
+        {"bytes", std::llround(span[kCrossingBytes])}};
+  }
+  if (!options.zones.students.empty()) json["in_own_zone"]["frames"] = share_at_home(span);
 
   Json top{{"lecture", report.top_lecture}, {"edges", report.top_edges}};
   add_lines(top, report.top, report.to - report.from);
@@ -112,6 +123,15 @@ std::string to_table(const Report& report, const Options& options) {
   const auto add_total = [&](std::string_view label, double value, int decimals) {
     add_row(label, fmt::format("{:.{}f} ", value, decimals), "");
   };
+  const Totals& span = report.cluster.totals;
+  if (options.zones.count > 0) {
+    add_total("Streams between zones", span[kCrossingSeconds] / to_seconds(report.to - report.from),
+              1);
+    add_total("  their megabytes", span[kCrossingBytes] / 1e6, 1);
+  }
+  if (!options.zones.students.empty())
+    add_row("Listed students in their own zone", fmt::format("{:.2f}%", 100 * share_at_home(span)),
+            "");
   add_total("Peak streams in the whole run", static_cast<double>(report.peak_streams), 0);
   if (options.edges > 1) {
     const Totals& whole = report.whole_run;

@@ -88,6 +88,23 @@ void add_planner(CLI::App& app, PlannerSettings& planner) {
                  "The longest chase that a published policy plans, in seconds");
 }
 
+void add_zones(CLI::App& app, sim::Options& options) {
+  CLI::Option* zones =
+      app.add_option("--zones", options.zones.count, "Deal the edges over this many zones")
+          ->check(CLI::Range(1, 100));
+  app.add_option("--students", options.zones.students,
+                 "The percentage on each zone's listed networks, as in 45,30,25")
+      ->delimiter(',')
+      ->needs(zones);
+  app.add_flag("--central-streams", options.zones.central_streams,
+               "All stream servers stand in the first zone")
+      ->needs(zones);
+  add_time(app, "--lose-zone", options.lose_edge, "The busiest edge's zone fails at this second",
+           kLongestRun)
+      ->each([&options](const std::string& /*time*/) { options.with_its_zone = true; })
+      ->excludes("--lose-edge", "--central-streams");
+}
+
 Command::Action define(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   sim::Options& options = arguments->options;
@@ -109,6 +126,7 @@ Command::Action define(CLI::App& app) {
       ->check(CLI::PositiveNumber);
   add_time(app, "--lose-edge", options.lose_edge, "The busiest edge fails at this second",
            kLongestRun);
+  add_zones(app, options);
   app.add_flag("--json", arguments->json, "Print one JSON object");
   return [arguments] { return run(*arguments); };
 }

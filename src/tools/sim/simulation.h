@@ -7,6 +7,7 @@
 #include "merging/planner/settings.h"
 #include "merging/timeshift/timeshift.h"
 #include "tools/sim/meter.h"
+#include "tools/sim/zones.h"
 #include "tools/trace/trace.h"
 
 namespace convoy::sim {
@@ -26,7 +27,9 @@ struct Options {
   std::optional<std::uint32_t> edge_capacity;
   // The rooms that the edges measure, in turn. With them, there is no capacity by default.
   std::vector<std::uint32_t> edge_rooms;
-  std::optional<Duration> lose_edge;  // When the busiest edge fails.
+  std::optional<Duration> lose_edge;  // When the busiest edge fails,
+  bool with_its_zone = false;         // and whether all of its zone does.
+  Zones zones;
   std::function<void(Duration done, Duration whole)> on_progress;
 };
 
