@@ -6,6 +6,7 @@
 #include "app/node/numbers.h"
 #include "app/site/lecture_site.h"
 #include "app/site/token_refusal.h"
+#include "protocol/routing/hashing.h"
 #include "protocol/routing/short_route.h"
 #include "roles/edge/position_writer.h"
 
@@ -51,6 +52,9 @@ bool ViewerApi::handle(Time now, const net::HttpRequest& request, const net::Htt
     answer_start(now, *grant, *lecture, request, answer);
   } else if (request.path == "/v1/places") {
     places_.answer(now, *grant, request.query, answer);
+  } else if (request.query.contains("few") && !member_.router().edges().empty()) {
+    const ClusterMap few = member_.router().few_edges(hash_name(grant->student));
+    answer({.body = map_to_json(few, member_.cluster_clock(now))});
   } else {
     answer({.body = member_.map_json(now)});
   }

@@ -1,5 +1,7 @@
 #include "protocol/routing/cluster_map.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -91,6 +93,14 @@ Frame position_of(Frame phase, Duration clock, SpeedPercent speed, Frame frames)
 }
 
 std::string map_to_json(const ClusterMap& map, Duration clock) {
+  return with_clock(describe_map(map), clock);
+}
+
+std::string with_clock(std::string_view description, Duration clock) {
+  return fmt::format(R"({{"clock_us":{},{})", clock.count(), description.substr(1));
+}
+
+std::string describe_map(const ClusterMap& map) {
   json edges = json::array();
   for (const auto& [name, node] : map.nodes) {
     if (node.role != NodeRole::kEdge) continue;
@@ -105,10 +115,8 @@ std::string map_to_json(const ClusterMap& map, Duration clock) {
   for (const auto& [group, placement] : map.placements) {
     placements.push_back(placement_to_json(group, placement));
   }
-  return json{{"version", map.version},
-              {"clock_us", clock.count()},
-              {"edges", std::move(edges)},
-              {"placements", std::move(placements)}}
+  return json{
+      {"version", map.version}, {"edges", std::move(edges)}, {"placements", std::move(placements)}}
       .dump();
 }
 

@@ -116,6 +116,9 @@ struct PublishedMap {
 
 // The answer to `GET /v1/map`. Viewers may read it, so it names edges alone, and no admin address.
 std::string map_to_json(const ClusterMap& map, Duration clock);
+// The same in two steps, of which the first is nearly all the work.
+std::string describe_map(const ClusterMap& map);
+std::string with_clock(std::string_view description, Duration clock);
 std::optional<PublishedMap> map_from_json(std::string_view text);
 
 }  // namespace convoy

@@ -90,7 +90,7 @@ double Member::drain_share() const {
 }
 
 std::string Member::map_json(Time now) const {
-  return map_to_json(router_.map(), cluster_clock(now));
+  return router_.map_json(cluster_clock(now));
 }
 
 std::uint64_t Member::route_revision(const RouteKey& group) const {

@@ -64,18 +64,31 @@ Router::Router(ClusterMap map) : map_(std::move(map)) { index_edges(); }
 
 void Router::replace(ClusterMap map) {
   map_ = std::move(map);
+  description_.clear();
   ++generation_;
   index_edges();
 }
 
 void Router::apply(const MapDelta& delta) {
   map_.apply(delta);
+  description_.clear();
   if (!delta.nodes.empty()) index_edges();
   for (const auto& [group, placement] : delta.placements) {
     if (const auto found = resolved_.find(group); found != resolved_.end()) {
       found->second.generation = 0;
     }
   }
+}
+
+std::string Router::map_json(Duration clock) const {
+  if (description_.empty()) description_ = describe_map(map_);
+  return with_clock(description_, clock);
+}
+
+ClusterMap Router::few_edges(std::uint64_t hash) const {
+  ClusterMap few{.version = map_.version};
+  for (const auto edge : ranking(hash, kMostChoices)) few.nodes[edges_[edge].name] = edges_[edge];
+  return few;
 }
 
 void Router::index_edges() {

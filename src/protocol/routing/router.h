@@ -24,6 +24,10 @@ class Router {
   const ClusterMap& map() const { return map_; }
   void apply(const MapDelta& delta);
   void replace(ClusterMap map);
+  // As map_to_json, but written once for each change.
+  std::string map_json(Duration clock) const;
+  // A map of a few edges of each zone, picked by `hash`, and nothing else.
+  ClusterMap few_edges(std::uint64_t hash) const;
 
   // Both routes are absent if the map has no edge. This one is for a student who has no connection
   // yet, and will probably start at `start`. Shorten it round that frame before it is sent.
@@ -136,6 +140,7 @@ class Router {
   bool spans_zones_ = false;
   bool equal_capacities_ = true;
   std::uint64_t generation_ = 1;
+  mutable std::string description_;  // Empty when out of date.
   mutable std::uint64_t last_revision_ = 0;
   mutable std::unordered_map<RouteKey, Resolved, HashKey> resolved_;
 };

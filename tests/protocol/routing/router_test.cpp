@@ -283,6 +283,26 @@ TEST(PublishedMap, GivesTheSameRoutesAndNothingPrivate) {
   }
 }
 
+TEST(PublishedMap, FollowsTheClockAndEachChange) {
+  Router router(banded(6));
+  const auto expect_current = [&router](Duration clock) {
+    EXPECT_EQ(router.map_json(clock), map_to_json(router.map(), clock));
+  };
+  expect_current(kClock);
+  expect_current(kClock + 1s);
+  router.apply({.placements = {{kGroup, std::nullopt}}});
+  expect_current(kClock);
+  router.replace(cluster(2));
+  expect_current(kClock);
+}
+
+TEST(PublishedMap, HasAShortFormThatDoesNotGrowWithTheCluster) {
+  const Router router(banded(400));
+  EXPECT_EQ(router.few_edges(1).nodes.size(), 12);
+  EXPECT_NE(router.few_edges(1).nodes, router.few_edges(2).nodes);
+  EXPECT_TRUE(router.few_edges(1).placements.empty());
+}
+
 TEST(PublishedMap, RefusesMalformedText) {
   EXPECT_FALSE(map_from_json("{"));
   EXPECT_FALSE(map_from_json(R"({"version":"one"})"));
