@@ -29,7 +29,10 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
     const auth::KeyFolder keys{cluster_.config().keys.folder};
     cluster_.config().proxy.url = "https://" + listen_ + "/video";
     cluster_.config().tls.authority = keys.certificate();
-    start({.edges = 3, .stream_servers = 2});
+    const local::ClusterShape shape{.edges = 3, .stream_servers = 2};
+    cluster_.grow_to(shape);
+    lay_out();
+    start(shape);
     start_proxy();
   }
 
@@ -40,14 +43,20 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
   }
 
   void start_proxy(const std::string& probe = "/") {
-    const auth::KeyFolder keys{cluster_.config().keys.folder};
-    const std::string settings =
-        operate({"proxy", GetParam(), "--listen", listen_, "--certificate",
-                 write("site.pem", read_file(keys.certificate()) + read_file(keys.private_key())),
-                 "--authority", write("authority.crt", operate({"keys", "authority"}))});
-    proxy_.emplace(command_for(settings), cluster_.log_of("proxy"));
+    proxy_.emplace(proxy_command("proxy", {"--listen", listen_}), cluster_.log_of("proxy"));
     wait_until("the proxy serves", [&] { return get(probe).status == 200; });
   }
+
+  std::vector<std::string> proxy_command(const std::string& name, std::vector<std::string> flags) {
+    const auth::KeyFolder keys{cluster_.config().keys.folder};
+    flags.insert(flags.begin(),
+                 {"proxy", GetParam(), "--certificate",
+                  write("site.pem", read_file(keys.certificate()) + read_file(keys.private_key())),
+                  "--authority", write("authority.crt", operate({"keys", "authority"}))});
+    return command_for(name, operate(flags));
+  }
+
+  virtual void lay_out() {}
 
   // SIGKILL would leave nginx's workers behind.
   void stop_proxy() {
@@ -134,13 +143,13 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
 
  private:
   // It runs as whoever runs the test, with its files in the test's folder and few processes.
-  std::vector<std::string> command_for(std::string settings) {
+  std::vector<std::string> command_for(const std::string& name, std::string settings) {
     const auto replace = [&](const char* pattern, const std::string& text) {
       settings = std::regex_replace(settings, std::regex(pattern), text);
     };
     replace("\n *(user|group) .*", "");
     if (GetParam() == std::string("haproxy"))
-      return {"haproxy", "-f", write("proxy.conf", settings)};
+      return {"haproxy", "-f", write(name + ".conf", settings)};
     replace("worker_processes auto", "worker_processes 2");
     for (const char* kind : {"client_body", "proxy", "fastcgi", "uwsgi", "scgi"}) {
       replace("\nhttp \\{", fmt::format("$& {}_temp_path temporary;", kind));
@@ -149,9 +158,9 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
             "-p",
             folder_.path(),
             "-c",
-            write("proxy.conf", settings),
+            write(name + ".conf", settings),
             "-g",
-            "daemon off; pid nginx.pid; error_log stderr;"};
+            "daemon off; pid " + name + ".pid; error_log stderr;"};
   }
 
   local::PortPool ports_{0};
@@ -400,6 +409,65 @@ TEST_P(Proxy, LaunchesAtOncePassOverTwoEdgesWithoutThePlatformsKeys) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Real, Proxy, testing::Values("nginx", "haproxy"),
+                         [](const auto& each) { return std::string(each.param); });
+
+// The test's own address is listed for the south, which has one edge and a proxy of its own.
+class ZoneProxy : public Proxy {
+ protected:
+  void lay_out() override {
+    Config& config = cluster_.config();
+    for (auto& [name, node] : config.nodes) node.zone = name == "edge-3" ? "south" : "north";
+    south_ = fmt::format("127.0.0.1:{}", unused_port());
+    config.zones["north"].networks = {"10.1.0.0/16"};
+    config.zones["south"] = {{"127.0.0.0/8"}, "https://" + south_ + "/video"};
+  }
+
+  void SetUp() override {
+    Proxy::SetUp();
+    south_proxy_.emplace(proxy_command("south", {"--zone", "south", "--listen", south_}),
+                         cluster_.log_of("south"));
+    const net::HttpCall call{.url = "https://" + south_ + "/video/",
+                             .tls = net::make_client_tls(cluster_.config().tls.authority)};
+    wait_until("the south's proxy serves",
+               [&] { return net::fetch_blocking(call).response.has_value(); });
+  }
+
+  void TearDown() override {
+    stop_south_proxy();
+    Proxy::TearDown();
+  }
+
+  void stop_south_proxy() {
+    if (!south_proxy_) return;
+    south_proxy_->signal(SIGTERM);
+    south_proxy_->wait();
+    south_proxy_.reset();
+  }
+
+  Address south_;
+  std::optional<local::Process> south_proxy_;
+};
+
+TEST_P(ZoneProxy, ListedStudentsUseTheirOwnUntilItIsLostWithItsEdge) {
+  const Config& config = cluster_.config();
+  const net::HttpCall start{.url = config.proxy.url + "/v1/lectures/1/start",
+                            .headers = {{"authorization", "Bearer " + token_for({"ada"})},
+                                        {"x-forwarded-for", "10.1.0.1"}},
+                            .tls = net::make_client_tls(config.tls.authority)};
+  wait_until("a page leads south, whatever address the student claims", [&] {
+    const auto answer = nlohmann::json::parse(net::fetch_blocking(start).response.value().body);
+    return answer["route"]["bands"][0]["edges"][0] == south_ + "/video/edges/edge-3";
+  });
+  under_load([&] {
+    wait_until("seeks lead there too", [&] { return stat("edge-3", "viewers") >= 3; });
+    fail("edge-3", SIGKILL);
+    stop_south_proxy();
+    wait_until("all watch in the north",
+               [&] { return stat("edge-1", "viewers") + stat("edge-2", "viewers") == kViewers; });
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Real, ZoneProxy, testing::Values("nginx", "haproxy"),
                          [](const auto& each) { return std::string(each.param); });
 
 }  // namespace

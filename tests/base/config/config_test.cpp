@@ -68,6 +68,19 @@ TEST_F(ConfigTest, MistakesAreRefusedWithTheirLine) {
   expect_refused("[nodes.'../a']\nrole = 'edge'", ":1: `../a` must be 1 to 63 letters");
 }
 
+TEST_F(ConfigTest, TheWaysIntoAZoneAreChecked) {
+  for (const std::string block : {"10.1.0.0", "10.1.0.0/33", "campus", "::/129", ""})
+    expect_refused("[zones.a]\nnetworks = ['" + block + "']", ":2: `networks` must have blocks");
+  expect_refused("[zones.a]\nnetworks = ['10.1.0.0/16']\n[zones.b]\nnetworks = ['10.1.2.3/16']",
+                 "zones.b.networks has 10.1.2.3/16, which another zone lists too");
+  const std::string zone = "[zones.a]\nproxy_url = 'https://a.example.edu/video'\n";
+  expect_refused(zone, "needs proxy.url");
+  expect_refused(zone + "[proxy]\nurl = 'https://example.edu'", "with the same path");
+  const Config config = load(zone + "[proxy]\nurl = 'https://example.edu/video/'");
+  EXPECT_EQ(proxy_address(config, "a"), "a.example.edu:443/video");
+  EXPECT_EQ(proxy_address(config, "b"), "example.edu:443/video");
+}
+
 TEST_F(ConfigTest, SettingsThatContradictEachOtherAreRefused) {
   expect_refused("[tls]\ncertificate = 'c.pem'", "go together");
   expect_refused("[store]\nshards = [['a:1', 'a:1', 'b:1']]", "three different addresses");

@@ -172,6 +172,40 @@ TEST(Simulation, KeepsAPremiereEvenOnUnequalEdgesOfWhichOneFails) {
   EXPECT_THROW(simulate(trace, failing), std::invalid_argument);
 }
 
+struct SimulatedZones : testing::Test {
+  const Trace trace =
+      make_workload({.name = "release-night", .scale = 0.1, .seed = 7, .until = 600s});
+  Options options{.from = 400s, .to = 600s, .edges = 9};
+};
+
+TEST_F(SimulatedZones, CostNoStreamsUnlessNetworksAreListed) {
+  const Figures none = simulate(trace, options).cluster;
+  options.zones = {.count = 3, .central_streams = true};
+  const Figures three = simulate(trace, options).cluster;
+  EXPECT_LT(fraction(three), 1.01 * fraction(none));
+  EXPECT_NEAR(three.totals[kCrossingSeconds] / three.totals[kStreamSeconds], 2.0 / 3, 0.1);
+}
+
+TEST_F(SimulatedZones, KeepListedStudentsAtHomeAmongOthers) {
+  for (const std::vector<double>& students : {std::vector{45.0, 30.0, 25.0}, {40.0, 10.0, 0.0}}) {
+    options.zones = {.count = 3, .students = students};
+    const Totals totals = simulate(trace, options).cluster.totals;
+    EXPECT_GT(totals[kHomeSeconds], 99 * totals[kAwaySeconds]);
+  }
+}
+
+TEST_F(SimulatedZones, ServeTheStudentsOfOneThatIsLost) {
+  options.zones = {.count = 3, .students = {45, 30, 25}};
+  options.lose_edge = 400s;
+  options.with_its_zone = true;
+  const Report report = simulate(trace, options);
+  const Totals& totals = report.cluster.totals;
+  EXPECT_EQ(report.whole_run[kRefusals], 0);
+  EXPECT_NEAR(totals[kAwaySeconds] / totals[kLastHopSeconds], 0.45, 0.03);
+  options.zones.students = {60, 60, 0};
+  EXPECT_THROW(simulate(trace, options), std::invalid_argument);
+}
+
 TEST(Simulation, RoughTrafficGivesTheSameReportTwice) {
   const Trace trace = make_workload({.name = "rough", .scale = 0.1, .seed = 8, .until = 600s});
   const Options options{.edges = 3};
