@@ -447,7 +447,7 @@ std::optional<wire::Route> Router::route_for_page(const StudentId& student, Dura
   if (edges_.size() == 1 && !lost_edge_.empty())
     add_fallbacks(route, {edges_.front().address, lost_edge_});
   if (!group.zone.empty()) pass_full_owners(route, group.zone, hash);
-  if (const auto& edges = route.edges_for(start, {}); spans_zones_ && edges.size() > 1)
+  if (const auto edges = route.edges_for(start, {}); spans_zones_ && edges.size() > 1)
     route.shelter = edges[1];
   return route;
 }

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 #include <span>
+#include <utility>
 
 #include "protocol/routing/cluster_map.h"
 
@@ -54,35 +55,95 @@ void add_shelter(wire::Route& route) {
   }
 }
 
-// The bands near the `homes` name as many edges as `elsewhere` does.
-wire::Route shorten(const wire::Route& whole, const std::vector<std::size_t>& homes,
-                    std::span<const Address> elsewhere) {
-  const std::vector<std::size_t> rank = ranks(whole, homes);
-  const std::vector<Address> choices = whole.named_edges(kMostChoices);
-  const auto with_nearest = [&](std::size_t count) {
-    wire::Route route{.speed = whole.speed,
-                      .frames = whole.frames,
-                      .sender = whole.sender,
-                      .shelter = whole.shelter};
-    for (std::size_t index = 0; index < rank.size(); ++index) {
-      const wire::Route::Band& band = whole.bands[index];
-      if (rank[index] < std::min(count, homes.size())) {
-        route.bands.push_back(band);
-        continue;
-      }
-      const auto edges = rank[index] < count ? first_edges(band, elsewhere.size()) : elsewhere;
-      if (route.bands.empty() || !std::ranges::equal(route.bands.back().edges, edges)) {
-        route.bands.push_back({band.start, {edges.begin(), edges.end()}});
-      }
+// The length of what all the addresses begin with, and of what they end with after that.
+std::pair<std::size_t, std::size_t> common_ends(const Bands& bands, const Address& edge) {
+  std::size_t prefix = edge.size();
+  std::size_t suffix = edge.size();
+  std::size_t shortest = edge.size();
+  for (const wire::Route::Band& band : bands) {
+    const Address& owner = band.edges.front();
+    const auto front = std::ranges::mismatch(edge, owner).in1;
+    const auto back = std::mismatch(edge.rbegin(), edge.rend(), owner.rbegin(), owner.rend()).first;
+    prefix = std::min<std::size_t>(prefix, front - edge.begin());
+    suffix = std::min<std::size_t>(suffix, back - edge.rbegin());
+    shortest = std::min(shortest, owner.size());
+  }
+  return {prefix, std::min(suffix, shortest - prefix)};
+}
+
+// Makes routes that keep the `homes` whole, and name so many bands in all, the nearest first.
+class Shortener {
+ public:
+  Shortener(const wire::Route& whole, const std::vector<std::size_t>& homes,
+            std::span<const Address> elsewhere)
+      : whole_(whole),
+        homes_(homes.size()),
+        elsewhere_(elsewhere),
+        rank_(ranks(whole, homes)),
+        choices_(whole.named_edges(kMostChoices)) {}
+
+  wire::Route in_bands() const { return with_bands(most(&Shortener::with_bands)); }
+  // Not every player reads a list of owners, so it is used only where it names far more.
+  wire::Route in_the_better_form() const {
+    const std::size_t bands = most(&Shortener::with_bands);
+    const bool lists = 2 * bands <= rank_.size() && fits(with_list(2 * bands));
+    return lists ? with_list(most(&Shortener::with_list)) : with_bands(bands);
+  }
+
+ private:
+  std::size_t most(wire::Route (Shortener::*with)(std::size_t) const) const {
+    const auto more = std::views::iota(std::size_t{1}, rank_.size() + 1);
+    const auto fit = [&](std::size_t count) { return fits((this->*with)(count)); };
+    return std::ranges::partition_point(more, fit) - more.begin();
+  }
+  wire::Route with_bands(std::size_t count) const;
+  wire::Route with_list(std::size_t count) const;
+
+  const wire::Route& whole_;
+  std::size_t homes_;
+  std::span<const Address>
+      elsewhere_;  // For all the other bands. The near ones name as many edges.
+  std::vector<std::size_t> rank_;
+  std::vector<Address> choices_;
+};
+
+wire::Route Shortener::with_bands(std::size_t count) const {
+  wire::Route route{.speed = whole_.speed,
+                    .frames = whole_.frames,
+                    .sender = whole_.sender,
+                    .shelter = whole_.shelter};
+  for (std::size_t index = 0; index < rank_.size(); ++index) {
+    const wire::Route::Band& band = whole_.bands[index];
+    if (rank_[index] < std::min(count, homes_)) {
+      route.bands.push_back(band);
+      continue;
     }
-    add_shelter(route);
-    add_fallbacks(route, choices);
-    return route;
-  };
-  const auto more = std::views::iota(std::size_t{1}, rank.size() + 1);
-  const auto too_many = std::ranges::partition_point(
-      more, [&](std::size_t count) { return fits(with_nearest(count)); });
-  return with_nearest(too_many - more.begin());
+    const auto edges = rank_[index] < count ? first_edges(band, elsewhere_.size()) : elsewhere_;
+    if (route.bands.empty() || !std::ranges::equal(route.bands.back().edges, edges)) {
+      route.bands.push_back({band.start, {edges.begin(), edges.end()}});
+    }
+  }
+  add_shelter(route);
+  add_fallbacks(route, choices_);
+  return route;
+}
+
+wire::Route Shortener::with_list(std::size_t count) const {
+  wire::Route route = with_bands(homes_);
+  const Address& own = elsewhere_.front();
+  const auto [prefix, suffix] = common_ends(whole_.bands, own);
+  route.owners = {own.substr(0, prefix), own.substr(own.size() - suffix)};
+  const Address* last = nullptr;
+  Frame start = 0;
+  for (std::size_t index = 0; index < rank_.size(); ++index) {
+    const wire::Route::Band& band = whole_.bands[index];
+    const Address& owner = rank_[index] < std::max(count, homes_) ? band.edges.front() : own;
+    if (last != nullptr && *last == owner) continue;
+    last = &owner;
+    route.owners->names.append(owner, prefix, owner.size() - prefix - suffix) += ' ';
+    route.owners->steps.push_back(band.start - std::exchange(start, band.start));
+  }
+  return route;
 }
 
 }  // namespace
@@ -111,7 +172,7 @@ wire::Route shorten_for_edge(wire::Route whole, const Address& edge) {
     }
   }
   return homes.empty() ? shorten_around(std::move(whole), 0)
-                       : shorten(whole, homes, std::span(&edge, 1));
+                       : Shortener(whole, homes, std::span(&edge, 1)).in_the_better_form();
 }
 
 wire::Route shorten_around(wire::Route whole, Frame frame) {
@@ -120,7 +181,8 @@ wire::Route shorten_around(wire::Route whole, Frame frame) {
   const std::size_t home =
       (after - whole.bands.begin() + whole.bands.size() - 1) % whole.bands.size();
   // With no edge of their own to fall back on, a viewer needs a second zone wherever they start.
-  return shorten(whole, {home}, first_edges(whole.bands[home], whole.shelter.empty() ? 1 : 2));
+  return Shortener(whole, {home}, first_edges(whole.bands[home], whole.shelter.empty() ? 1 : 2))
+      .in_bands();
 }
 
 }  // namespace convoy

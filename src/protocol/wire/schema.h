@@ -213,6 +213,16 @@ void fields(auto& io, Is<Route::Band> auto& band) {
   io.check(!band.edges.empty(), "a band needs an edge");
 }
 
+void fields(auto& io, Is<Route::Owners> auto& owners) {
+  io.required("prefix", owners.prefix);
+  io.required("suffix", owners.suffix);
+  io.required("names", owners.names);
+  io.required("steps", owners.steps);
+  io.check(
+      !owners.steps.empty() && std::ranges::count(owners.names, ' ') == std::ssize(owners.steps),
+      "owners need a name for each step");
+}
+
 void fields(auto& io, Is<Route> auto& route) {
   io.required("speed", route.speed);
   io.required("frames", route.frames);
@@ -220,6 +230,7 @@ void fields(auto& io, Is<Route> auto& route) {
   io.optional("fallbacks", route.fallbacks);
   io.optional("sender", route.sender);
   io.optional("shelter", route.shelter);
+  io.optional("owners", route.owners);
   io.check(!route.bands.empty(), "a route needs a band");
   io.check(std::ranges::is_sorted(route.bands, {}, &Route::Band::start), "bands must be sorted");
 }

@@ -270,6 +270,16 @@ struct Route {
     std::vector<Address> edges;  // The owner, then its successors.
     bool operator==(const Band&) const = default;
   };
+  // The owners of many more stretches than bands could name in as many bytes.
+  struct Owners {
+    std::string prefix;  // Of every address,
+    std::string suffix;
+    std::string
+        names;  // and what stands between the two for each stretch, with a space after each.
+    std::vector<Frame> steps;  // To its start, from the one before or else from frame 0.
+
+    Address at(Frame frame) const;
+  };
   SpeedPercent speed = kNormalSpeed;
   Frame frames = 0;
   std::vector<Band> bands;         // At least one, sorted by start.
@@ -278,9 +288,10 @@ struct Route {
   // `sender` runs to the `shelter` first, as that band's edges may be lost with the sender's zone.
   Address sender;
   Address shelter;
+  std::optional<Owners> owners;  // Where they differ from the bands, they stand.
 
   // The edges to ask, in order, for `frame`, when the route was received `age` ago.
-  const std::vector<Address>& edges_for(Frame frame, Duration age) const;
+  std::vector<Address> edges_for(Frame frame, Duration age) const;
   // The first `most` edges that it names, each once: the bands', and then the fallbacks.
   std::vector<Address> named_edges(std::size_t most) const;
 };

@@ -27,7 +27,7 @@ Choices EdgeChooser::choose(Time now, Frame frame, SpeedPercent speed, const Edg
     if (std::ranges::find(edges, edge) == edges.end()) edges.push_back(edge);
   };
   if (!route_.bands.empty()) {
-    const std::vector<Address>& routed = route_.edges_for(frame, now - received_);
+    const std::vector<Address> routed = route_.edges_for(frame, now - received_);
     if (fleeing && !route_.sender.empty() && !route_.shelter.empty() &&
         routed.front() != route_.sender)
       add(route_.shelter);

@@ -253,7 +253,7 @@ AudienceModel::RouteQuality AudienceModel::route_quality(LectureId lecture) cons
     const Frame target = skip_from(party.position, random);
     const bool forwards = target > party.position;
     ++skips[forwards];
-    const Address& asked = sent.at(*party.edge).edges_for(target, 0s)[0];
+    const Address asked = sent.at(*party.edge).edges_for(target, 0s)[0];
     missed[forwards] += router_.better_edge(asked.substr(0, asked.find('.')), clock_, {lecture},
                                             kSyntheticFrames, target) != nullptr
                             ? 1

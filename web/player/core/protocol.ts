@@ -104,6 +104,8 @@ export interface Route {
   /** A viewer whose band does not begin with the `sender` runs to the `shelter`, in another zone. */
   sender?: string;
   shelter?: string;
+  /** Of many more stretches than `bands` could name. Where the two differ, these stand. */
+  owners?: { prefix: string; suffix: string; names: string; steps: number[] };
 }
 
 export type RefusalReason =

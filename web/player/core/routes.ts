@@ -10,8 +10,15 @@ export function edgesFor(route: Route, frame: number, age: number): string[] {
   const moved = frame - age / nominalPeriod(route.speed);
   const phase = ((moved % route.frames) + route.frames) % route.frames;
   const band = route.bands.filter(({ start }) => start <= phase).at(-1) ?? route.bands.at(-1);
-  return band?.edges ?? [];
+  const edges = band?.edges ?? [];
+  if (!route.owners) return edges;
+  const { prefix, suffix, names, steps } = route.owners;
+  let start = 0;
+  const begun = steps.filter((step) => (start += step) <= phase).length || steps.length;
+  const owner = `${prefix}${names.split(" ")[begun - 1]}${suffix}`;
+  return owner === edges[0] ? edges : [owner];
 }
+
 // A long route names fewer for each band, and two dead edges and a full one would use them up.
 const LEAST_CHOICES = 4;
 // A victim has time to try so many edges.
