@@ -30,6 +30,17 @@ test("bands move with the clock and wrap round", () => {
   assert.deepEqual([owner(549, 1000), owner(550, 1000), owner(0, 12_000)], ["a", "b", "a"]);
 });
 
+test("a list of owners stands where it differs from the bands", () => {
+  const bands = [{ start: 0, edges: ["e-1:80", "e-9:80"] }];
+  const owners = { prefix: "e-", suffix: ":80", names: "1 22 3 ", steps: [100, 50, 600] };
+  const edges = (frame: number, age = 0): string =>
+    edgesFor({ speed: 100, frames: 1000, bands, owners }, frame, age).join();
+  assert.deepEqual(
+    [edges(99), edges(149), edges(150), edges(750), edges(750, 1000)],
+    ["e-3:80", "e-1:80,e-9:80", "e-22:80", "e-3:80", "e-22:80"],
+  );
+});
+
 test("times are read in each form that links use", () => {
   for (const text of ["3845", "3845.01", "64:05", "1:04:05", "1h4m5s", "64m5s", "3845s"]) {
     assert.equal(parseTime(text), 3845 * 25, text);

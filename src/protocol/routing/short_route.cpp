@@ -132,7 +132,7 @@ wire::Route Shortener::with_list(std::size_t count) const {
   wire::Route route = with_bands(homes_);
   const Address& own = elsewhere_.front();
   const auto [prefix, suffix] = common_ends(whole_.bands, own);
-  route.owners = {own.substr(0, prefix), own.substr(own.size() - suffix)};
+  route.owners = wire::Route::Owners{own.substr(0, prefix), own.substr(own.size() - suffix)};
   const Address* last = nullptr;
   Frame start = 0;
   for (std::size_t index = 0; index < rank_.size(); ++index) {

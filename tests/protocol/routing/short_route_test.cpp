@@ -46,6 +46,15 @@ TEST(ShortRoute, KeepsOwnSuccessorsAndNearOwnersAndSendsTheRestToTheOwnEdge) {
   EXPECT_GT(size_of(route), kMaxRouteBytes - 100);
 }
 
+TEST(ShortRoute, ListsOwnersWhereThatNamesFarMore) {
+  EXPECT_FALSE(shorten_for_edge(even_route(60), edge(30)).owners);
+  const wire::Route whole = even_route(900);
+  const std::string text = wire::encode(wire::EdgeMessage(shorten_for_edge(whole, edge(20))));
+  const auto route = std::get<wire::Route>(wire::decode_edge_message(text).value());
+  for (Frame frame = kFrames - 6000; frame < kFrames + 10'000; ++frame)
+    ASSERT_EQ(route.edges_for(frame % kFrames, 0s)[0], whole.edges_for(frame % kFrames, 0s)[0]);
+}
+
 TEST(ShortRoute, ReachesRoundTheLecturesEnd) {
   const wire::Route route = shorten_around(even_route(900), 0);
   EXPECT_THAT(route.edges_for(0, 0s), ElementsAre(edge(899), edge(9899), edge(9900)));
