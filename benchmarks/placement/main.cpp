@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/core/synthetic_library.h"
 #include "protocol/routing/short_route.h"
 #include "support/audience/audience_model.h"
 

@@ -61,6 +61,7 @@ void Doors::leave(std::uint32_t viewer) {
 
 // A caller has hung up by the end of the start promise, so the queue grows no longer than that.
 Duration Doors::greet(Time now, EdgeIndex edge) {
+  if (victims_) return {};
   Time& until = edges_[edge].greeting_until;
   until =
       std::min(std::max(until, now) + Duration(1s) / kHandshakesPerSecond, now + promise::kStart);

@@ -30,6 +30,8 @@ class Doors {
               const Directory& directory);
   void move(Time now, std::uint32_t viewer, EdgeIndex edge);
   void leave(std::uint32_t viewer);
+  // While set, those who come have standbys, and wait for no handshake.
+  void expect_victims(bool victims) { victims_ = victims; }
 
  private:
   struct Edge {
@@ -43,6 +45,7 @@ class Doors {
 
   std::vector<Edge> edges_;
   std::vector<std::optional<EdgeIndex>> edge_of_;
+  bool victims_ = false;
 };
 
 }  // namespace convoy::sim

@@ -87,6 +87,7 @@ void Edges::lose_edge(Time now) {
     const bool beside = directory_.zone_of(edge) == directory_.zone_of(busiest);
     if (options_.with_its_zone ? beside : edge == busiest) directory_.lose(now, edge);
   }
+  doors_.expect_victims(true);
   const auto is_lost = [this](EdgeIndex edge) { return directory_.is_lost(edge); };
   for (Stream& stream : streams_) {
     if (stream.group == nullptr || !is_lost(stream.group->edge)) continue;
@@ -105,6 +106,7 @@ void Edges::lose_edge(Time now) {
     if (socket.state != Socket::kWaiting) continue;
     request(now, viewer, socket.group->key, socket.first_position, socket.first_frame - now);
   }
+  doors_.expect_victims(false);
 }
 
 // Gives that many of the receivers a stream of their own, unless they are all.
