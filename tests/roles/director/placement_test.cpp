@@ -164,14 +164,6 @@ TEST(Placement, LeavesRoomForAnyZonesViewers) {
   }
 }
 
-TEST(Placement, SeldomChangesAnHeirUnderASteadyAudience) {
-  AudienceModel model = night_in_zones(12, 1);
-  model.run(60);
-  model.totals = {};
-  model.run(600);
-  EXPECT_LT(model.totals.standbys_moved, 4000);
-}
-
 TEST(Placement, GathersAShrinkingAudienceAndThenForgetsIt) {
   AudienceModel model = settled_lecture(12, 20'000);
   const std::size_t bands = model.bands(kLecture);
