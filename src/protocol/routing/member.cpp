@@ -89,9 +89,7 @@ double Member::drain_share() const {
   return turn / turns;
 }
 
-std::string Member::map_json(Time now) const {
-  return router_.map_json(cluster_clock(now));
-}
+std::string Member::map_json(Time now) const { return router_.map_json(cluster_clock(now)); }
 
 std::uint64_t Member::route_revision(const RouteKey& group) const {
   return router_.route_revision(group);
