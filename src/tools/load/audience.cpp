@@ -86,4 +86,9 @@ AudienceForecast forecast_audience(const Trace& trace, Duration end) {
   return forecast;
 }
 
+std::size_t shards_for(std::size_t viewers) {
+  constexpr std::size_t kViewersPerShard = 150'000;
+  return std::max<std::size_t>(1, (viewers + kViewersPerShard - 1) / kViewersPerShard);
+}
+
 }  // namespace convoy::load

@@ -16,4 +16,7 @@ struct AudienceForecast {
 
 AudienceForecast forecast_audience(const Trace& trace, Duration end);
 
+// Of the position store, as docs/store.md advises.
+std::size_t shards_for(std::size_t viewers);
+
 }  // namespace convoy::load

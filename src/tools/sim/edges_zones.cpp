@@ -24,7 +24,8 @@ void Edges::count_crossings(Duration span) {
     if (zones.central_streams && zone > 1) {
       const GroupKey key = stream.group->key;
       meter.add(kCrossingSeconds, seconds);
-      meter.add(kCrossingBytes, seconds * video_bytes_per_second(lecture_of(key), key.speed));
+      meter.add(kCrossingBytes,
+                seconds * video_bytes_per_second(options_.lecture(key.lecture), key.speed));
     }
     for (const ViewerId viewer : stream.receivers) {
       if (homes_[viewer] != 0)

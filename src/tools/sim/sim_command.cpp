@@ -17,6 +17,8 @@ struct Arguments {
   WorkloadOptions workload;
   sim::Options options;
   Config config;  // For its library.
+  sim::Machines machines;
+  bool size = false;
   bool json = false;
 };
 
@@ -38,8 +40,14 @@ int run(Arguments& arguments) {
                                                 : make_workload(arguments.workload);
   options.ingested = load::find_lectures(trace, arguments.config);
   const sim::Report report = sim::simulate(trace, options);
-  std::cout << (arguments.json ? to_json(report, options).dump() + '\n'
-                               : to_table(report, options));
+  auto json = to_json(report, options);
+  std::string table = to_table(report, options);
+  if (arguments.size) {
+    const sim::ClusterNeeds needs = needs_of(trace, report, options, arguments.machines);
+    json["size"] = to_json(needs);
+    table += to_table(needs, arguments.machines);
+  }
+  std::cout << (arguments.json ? json.dump() + '\n' : table);
   return 0;
 }
 
@@ -105,6 +113,24 @@ void add_zones(CLI::App& app, sim::Options& options) {
       ->excludes("--lose-edge", "--central-streams");
 }
 
+void add_sizing(CLI::App& app, Arguments& arguments) {
+  CLI::Option* size =
+      app.add_flag("--size", arguments.size,
+                   "Say what cluster the trace needs. Synthetic video then defaults to 1.5 Mbit/s")
+          ->each([&app, &arguments](const std::string& /*flag*/) {
+            if (app.count("--frame-bytes") == 0) arguments.options.synthetic_frame_bytes = 7500;
+          });
+  const auto add = [&](const char* name, auto& value, const char* help) {
+    app.add_option(name, value, help)
+        ->check(CLI::Range(1.0, 1e7))
+        ->capture_default_str()
+        ->needs(size);
+  };
+  add("--edge-cores", arguments.machines.edge_cores, "Of each edge's machine");
+  add("--edge-mbit-s", arguments.machines.edge_mbit_s, "The rate of each edge's link");
+  add("--server-slots", arguments.machines.server_slots, "Of each stream server");
+}
+
 Command::Action define(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   sim::Options& options = arguments->options;
@@ -127,6 +153,7 @@ Command::Action define(CLI::App& app) {
   add_time(app, "--lose-edge", options.lose_edge, "The busiest edge fails at this second",
            kLongestRun);
   add_zones(app, options);
+  add_sizing(app, *arguments);
   app.add_flag("--json", arguments->json, "Print one JSON object");
   return [arguments] { return run(*arguments); };
 }

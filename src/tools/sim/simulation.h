@@ -6,6 +6,7 @@
 
 #include "merging/planner/settings.h"
 #include "merging/timeshift/timeshift.h"
+#include "tools/sim/load.h"
 #include "tools/sim/meter.h"
 #include "tools/sim/zones.h"
 #include "tools/trace/trace.h"
@@ -31,6 +32,8 @@ struct Options {
   bool with_its_zone = false;         // and whether all of its zone does.
   Zones zones;
   std::function<void(Duration done, Duration whole)> on_progress;
+
+  LectureInfo lecture(LectureId id) const;
 };
 
 // One lecture's, or the cluster's, over the span.
@@ -49,6 +52,7 @@ struct Report {
   Duration to{};
   Figures cluster;
   std::size_t peak_streams = 0;  // Over the whole run.
+  Load peak;                     // Likewise.
   // The next three are over the whole run too. The fullest edge is given over the mean, while at
   // least half of the largest audience is present.
   Totals whole_run{};

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+
+#include "roles/room/work.h"
+
+namespace convoy::sim {
+
+// What the whole cluster carries at one moment, at the prices by which its nodes admit.
+struct Load {
+  double slots = 0;
+  Work stream_servers;
+  Work edges;
+
+  void add(const Load& other, double times) {
+    slots += other.slots * times;
+    stream_servers += other.stream_servers * times;
+    edges += other.edges * times;
+  }
+
+  // Keeps the larger of each figure.
+  void raise_to(const Load& other) {
+    slots = std::max(slots, other.slots);
+    for (const auto role : {&Load::stream_servers, &Load::edges}) {
+      (this->*role).processor = std::max((this->*role).processor, (other.*role).processor);
+      (this->*role).bytes = std::max((this->*role).bytes, (other.*role).bytes);
+    }
+  }
+};
+
+}  // namespace convoy::sim

@@ -1,0 +1,50 @@
+#include "tools/sim/needs.h"
+
+#include <gtest/gtest.h>
+
+namespace convoy::sim {
+namespace {
+
+// 20,000 viewers of 1.5 Mbit/s, in classes that each start a lecture of their own together.
+ClusterNeeds needs_of_classes(std::uint32_t size, const Machines& machines = {},
+                              std::uint32_t zones = 0) {
+  Trace trace;
+  for (std::uint32_t student = 0; student < 20'000; ++student) {
+    trace.students.push_back(std::to_string(student));
+    trace.rows.push_back({student / size * 1ms, student, student / size, 0, Action::kPlay});
+  }
+  Options options{.synthetic_frame_bytes = 7500, .to = 20s};
+  const Report report = simulate(trace, options);
+  options.zones.count = zones;
+  return needs_of(trace, report, options, machines);
+}
+
+TEST(ClusterNeeds, FollowThePeakWithAFifthAndOneNodeToSpare) {
+  const ClusterNeeds needs = needs_of_classes(2);
+  EXPECT_EQ(needs.viewers, 20'000);
+  EXPECT_EQ(needs.stream_servers, 43);  // 10,000 streams at 240 each, and one more.
+  EXPECT_EQ(needs.shards, 1);
+  EXPECT_NEAR(needs.last_hop_mbit_s, 31'600, 500);
+  EXPECT_NEAR(needs.stream_servers_mbit_s, 15'800, 250);
+  EXPECT_NEAR(needs.full_server_mbit_s, 474, 10);
+  EXPECT_NEAR(needs.library_gb, 6750, 1);
+  EXPECT_NEAR(needs.positions_gb, 0.0038, 0.0001);
+}
+
+TEST(ClusterNeeds, MergingSavesStreamServersButNotTheLastHop) {
+  const ClusterNeeds needs = needs_of_classes(20);
+  EXPECT_EQ(needs.stream_servers, 6);
+  EXPECT_NEAR(needs.last_hop_mbit_s, 31'600, 500);
+}
+
+TEST(ClusterNeeds, EdgesFollowWhicheverRunsOutFirst) {
+  EXPECT_EQ(needs_of_classes(2, {.edge_mbit_s = 10'000}).edges, 5);
+  EXPECT_GT(needs_of_classes(2, {.edge_cores = 1, .edge_mbit_s = 10'000}).edges, 5);
+}
+
+TEST(ClusterNeeds, TwoOfThreeZonesCarryEverybody) {
+  EXPECT_EQ(needs_of_classes(2, {}, /*zones=*/3).stream_servers, 63);
+}
+
+}  // namespace
+}  // namespace convoy::sim
