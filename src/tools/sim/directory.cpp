@@ -44,6 +44,14 @@ EdgeIndex Directory::index_of(std::string_view name) const {
   return std::ranges::lower_bound(edges_, name, {}, &NodeInfo::name) - edges_.begin();
 }
 
+std::vector<LectureId> Directory::lectures_with_herds() const {
+  std::vector<LectureId> lectures;
+  for (const auto& [key, placement] : known_.map().placements) {
+    if (placement.herd) lectures.push_back(key.lecture);
+  }
+  return lectures;
+}
+
 std::vector<EdgeIndex> Directory::choices(Time now, const StudentId& student,
                                           std::optional<EdgeIndex> present, const RouteKey& group,
                                           Frame frames, double position) {

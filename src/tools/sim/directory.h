@@ -30,6 +30,8 @@ class Directory {
   ZoneNumber zone_of(EdgeIndex edge) const { return zones_[edge]; }
   bool routes_home(const ZoneName& home) const { return known_.routes_home(home); }
   bool is_placed(const RouteKey& group) const { return known_.map().placements.contains(group); }
+  // Sorted. Only in these can an old stream become a stray.
+  std::vector<LectureId> lectures_with_herds() const;
   bool is_stray(Time now, EdgeIndex here, const StreamSample& stream, bool suspected) const {
     return known_.is_stray(edges_[here].name, now.time_since_epoch(), stream.route_key(),
                            stream.lecture_frames, stream.position, suspected);

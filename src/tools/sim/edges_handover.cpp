@@ -29,50 +29,71 @@ EdgeIndex Edges::choose_edge(Time now, ViewerId viewer, GroupKey key, double pos
   return outcome.edge;
 }
 
+StreamSample Edges::sample_of(Time now, const Stream& stream) const {
+  return {stream.group->key,   stream.group->frames,
+          stream.id,           stream.position_at(now),
+          stream.drift,        static_cast<std::uint32_t>(stream.receivers.size()),
+          now - stream.opened, /*running=*/true,
+          route_zone(stream)};
+}
+
 void Edges::follow_map(Time now) {
   next_round_ = now + Mover::kRound;
   directory_.spread_news(now);
-  std::vector<std::vector<StreamSample>> samples(directory_.edges());
-  for (Stream& stream : streams_) {
-    if (stream.group == nullptr) continue;
-    samples[stream.group->edge].push_back(
-        {stream.group->key, stream.group->frames, stream.id, stream.position_at(now), stream.drift,
-         static_cast<std::uint32_t>(stream.receivers.size()), now - stream.opened, /*running=*/true,
-         route_zone(stream)});
-  }
-  if (now >= next_report_) report(now, samples);
+  if (now >= next_report_) report(now);
 
-  for (EdgeIndex edge = 0; edge < samples.size(); ++edge) {
-    if (directory_.is_lost(edge)) continue;
-    movers_[edge].begin_round(now, {.surplus = directory_.standing(edge).surplus});
-    for (const StreamSample& sample : samples[edge]) {
-      Stream& stream = stream_with(sample.stream);
-      stream.stray =
-          directory_.is_stray(now, edge, sample, stream.stray || movers_[edge].is_new(sample.age));
-      if (stream.rejoins_plan <= now) rejoin_plan(now, stream);
-      if (stream.rejoins_plan != kNever) continue;
-      const std::size_t count = movers_[edge].viewers_to_offer({sample.viewers, sample.age,
-                                                                directory_.is_placed(sample.group),
-                                                                stream.moved_here, stream.stray});
-      const auto better = count > 0 ? directory_.better_edge(now, edge, sample) : std::nullopt;
-      if (!better || directory_.is_lost(*better)) continue;
-      movers_[edge].on_offer(count);
-      meter(sample.group.lecture).add(kHandovers, static_cast<double>(count));
-      Stream& part = split(now, stream, count);
-      part.moved_here = true;
-      move(now, part, group_on(*better, sample.group));
+  std::vector<std::size_t> surpluses(directory_.edges());
+  for (EdgeIndex edge = 0; edge < directory_.edges(); ++edge) {
+    if (!directory_.is_lost(edge)) surpluses[edge] = directory_.standing(edge).surplus;
+    movers_[edge].begin_round(now, {.surplus = surpluses[edge]});
+    samples_[edge].clear();
+  }
+  // Few streams have any reason to move, and the map is not asked about the others.
+  const std::vector<LectureId> herds = directory_.lectures_with_herds();
+  for (const Stream& stream : streams_) {
+    if (stream.group == nullptr) continue;
+    const EdgeIndex edge = stream.group->edge;
+    if (stream.stray || stream.rejoins_plan != kNever || surpluses[edge] > 0 ||
+        movers_[edge].is_new(now - stream.opened) ||
+        std::ranges::binary_search(herds, stream.group->key.lecture)) {
+      samples_[edge].push_back(sample_of(now, stream));
     }
+  }
+  for (EdgeIndex edge = 0; edge < directory_.edges(); ++edge) {
+    for (const StreamSample& sample : samples_[edge]) offer(now, edge, sample);
   }
 }
 
-void Edges::report(Time now, const std::vector<std::vector<StreamSample>>& samples) {
+void Edges::offer(Time now, EdgeIndex edge, const StreamSample& sample) {
+  Stream& stream = stream_with(sample.stream);
+  stream.stray =
+      directory_.is_stray(now, edge, sample, stream.stray || movers_[edge].is_new(sample.age));
+  if (stream.rejoins_plan <= now) rejoin_plan(now, stream);
+  if (stream.rejoins_plan != kNever) return;
+  const std::size_t count = movers_[edge].viewers_to_offer({sample.viewers, sample.age,
+                                                            directory_.is_placed(sample.group),
+                                                            stream.moved_here, stream.stray});
+  const auto better = count > 0 ? directory_.better_edge(now, edge, sample) : std::nullopt;
+  if (!better || directory_.is_lost(*better)) return;
+  movers_[edge].on_offer(count);
+  meter(sample.group.lecture).add(kHandovers, static_cast<double>(count));
+  Stream& part = split(now, stream, count);
+  part.moved_here = true;
+  move(now, part, group_on(*better, sample.group));
+}
+
+void Edges::report(Time now) {
   next_report_ = now + Directory::kDecideEvery;
+  for (std::vector<StreamSample>& samples : samples_) samples.clear();
+  for (const Stream& stream : streams_) {
+    if (stream.group != nullptr) samples_[stream.group->edge].push_back(sample_of(now, stream));
+  }
   Fill& fill = fills_.emplace_back(Fill{now});
   double live = 0;
-  for (EdgeIndex edge = 0; edge < samples.size(); ++edge) {
+  for (EdgeIndex edge = 0; edge < directory_.edges(); ++edge) {
     if (directory_.is_lost(edge)) continue;
     ++live;
-    directory_.report(now, edge, doors_.viewers(edge), samples[edge]);
+    directory_.report(now, edge, doors_.viewers(edge), samples_[edge]);
     fill.fullest = std::max(fill.fullest, doors_.viewers(edge));
     fill.mean += doors_.viewers(edge);
   }
