@@ -1,5 +1,6 @@
 #include "protocol/routing/load_report.h"
 
+#include <array>
 #include <map>
 
 #include "protocol/routing/cluster_map.h"
@@ -62,11 +63,18 @@ LoadReport summarise_load(Duration clock, const NodeLoad& load,
     ++figures.streams;
     figures.receiving += stream.viewers;
   };
-  std::map<RouteKey, Tally> tallies;
+  // Most groups are far too small to report, which a rough count shows without a tally for each.
+  std::array<std::uint32_t, 1024> at_most{};
   for (const StreamSample& stream : streams) {
     viewers += stream.viewers;
+    at_most[stream.group.lecture % at_most.size()] += stream.viewers;
     count(stream, report);
-    if (stream.lecture_frames == 0) continue;
+  }
+  const std::uint32_t small = viewers / kSmallGroupDivisor;
+  std::map<RouteKey, Tally> tallies;
+  for (const StreamSample& stream : streams) {
+    if (stream.lecture_frames == 0 || at_most[stream.group.lecture % at_most.size()] <= small)
+      continue;
     Tally& tally = tallies[stream.route_key()];
     tally.viewers += stream.viewers;
     tally.load.group = stream.group;
@@ -81,7 +89,7 @@ LoadReport summarise_load(Duration clock, const NodeLoad& load,
 
   std::vector<Tally*> busiest;
   for (auto& [group, tally] : tallies) {
-    if (tally.viewers > viewers / kSmallGroupDivisor) busiest.push_back(&tally);
+    if (tally.viewers > small) busiest.push_back(&tally);
   }
   std::ranges::stable_sort(busiest, std::greater{}, &Tally::viewers);
   busiest.resize(std::min(busiest.size(), kReportedGroups));
