@@ -7,6 +7,8 @@
 #include <numeric>
 #include <regex>
 
+#include "tools/load/audience.h"
+
 namespace convoy::local {
 namespace {
 
@@ -15,7 +17,6 @@ namespace {
 constexpr std::size_t kViewersPerEdge = 1500;
 constexpr std::size_t kViewersPerCrowdedEdge = 3000;
 constexpr std::size_t kViewersPerServer = 1000;
-constexpr std::size_t kViewersPerShard = 150'000;  // As docs/store.md advises.
 constexpr std::size_t kLeastSlots = 300;
 constexpr std::size_t kLeastCapacity = 200;
 // Unmerged at double speed, with an old and a new stream overlapping at some seeks.
@@ -109,7 +110,7 @@ Sizing size_cluster(const Demand& demand, std::size_t cores) {
       shape.stream_servers, std::min(divide_up(demand.viewers, kViewersPerServer), cores / 2));
   shape.stream_servers = demand.stream_servers.value_or(std::min<std::size_t>(
       with_spares(demand, "stream", servers), demand.total_slots.value_or(UINT32_MAX)));
-  shape.shards = std::max<std::size_t>(1, divide_up(demand.viewers, kViewersPerShard));
+  shape.shards = load::shards_for(demand.viewers);
   survivors(demand, "store", shape.shards * shape.replicas);
   check_zones(demand, shape);
   // Odd, so that etcd has a majority without any one of three or more zones.
