@@ -210,6 +210,7 @@ class LoadRun final : Actor {
                              .wind_down = std::max<Duration>(
                                  kShortestWindDown, audience_.peak_viewers * kBetweenStops),
                              .share = {part.index + part.count * thread, part.count * threads},
+                             .zone = options_.zone,
                              .timeshift = options_.timeshift,
                              .round_trip = map.round_trip,
                              .rules = rules(),

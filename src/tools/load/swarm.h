@@ -33,6 +33,7 @@ struct SwarmSettings {
   Duration end{};  // From then on those still watching stop, spread over `wind_down`.
   Duration wind_down = kShortestWindDown;
   Share share;
+  std::string zone;  // As in LoadOptions.
   Duration timeshift = kDefaultTimeshift;
   Duration round_trip{};
   bool remember_viewings = true;  // Otherwise each sitting is on a new device.

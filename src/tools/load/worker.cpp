@@ -44,6 +44,7 @@ Worker::Worker(const Trace& trace, SwarmSettings settings, const TokenMint& mint
     : trace_(trace),
       mint_(mint),
       start_(settings.start),
+      zone_(settings.zone),
       loop_({.cluster_secret = auth::random_secret(),
              .edge_tls = tls,
              .handshake_timeout = 30s,  // A player times its own attempts.
@@ -90,7 +91,7 @@ void Worker::wind_down(Time when) {
 wire::Route Worker::route(Time now, GroupKey group, const StudentId& student, Frame start) {
   // MapFollower passes on no map without an edge.
   return router_
-      .route_for_page(student, now.time_since_epoch() + clock_offset_, group,
+      .route_for_page(student, now.time_since_epoch() + clock_offset_, {group, zone_},
                       trace_.frames_of(group.lecture), start)
       .value_or(wire::Route{});
 }

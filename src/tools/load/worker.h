@@ -51,6 +51,7 @@ class Worker final : Page, Actor {
   const Trace& trace_;
   const TokenMint& mint_;
   Time start_;
+  ZoneName zone_;
   net::EventLoop loop_;
   Router router_;
   Duration clock_offset_;  // The cluster clock, less this machine's.
