@@ -31,7 +31,9 @@ Time Witnesses::reached() const { return store_reached_().value_or(Time::min());
 
 bool Witnesses::others_can_save(Time now) const {
   const Time since = now - kFreshReach;
-  return (reached_by_any_ >= since && reached() < since) || (unheard() && !severed());
+  // A cut that has just ended has still cost saves their time.
+  const bool was_unheard = unheard_at_ >= since && !severed();
+  return was_unheard || (reached_by_any_ >= since && reached() < since);
 }
 
 bool Witnesses::unheard() const { return silent_since_ <= read_until_ - kRoundsToAnswer * kRound; }
@@ -68,6 +70,7 @@ Time Witnesses::poll(Time now) {
   for (auto& [address, witness] : witnesses_) ask(now, address, witness);
   read_until_ = network_.read_until(now);
   silent_since_ = most_zones_are_silent() ? std::min(silent_since_, now) : kNever;
+  if (unheard()) unheard_at_ = now;
   return next_round_ = now + kRound;
 }
 

@@ -63,6 +63,7 @@ class Witnesses final : public LinkHandler {
   Time next_round_ = Time::min();
   Time read_until_;  // At the last round.
   Time silent_since_ = kNever;
+  Time unheard_at_ = Time::min();
 };
 
 }  // namespace convoy

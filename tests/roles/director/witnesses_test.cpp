@@ -106,6 +106,16 @@ TEST_F(Witnessing, SeversNoEdgeOfASingleZone) {
   expect_an_outage_at(edges[0]);
 }
 
+TEST_F(Witnessing, BlamesACutThatHasJustEndedForTheSavesThatFailThen) {
+  start("abc");
+  world.isolate("0");
+  edges[0].lose_store();
+  world.run_for(1s);
+  edges[0].regain_store();
+  world.run_for(200ms);
+  EXPECT_TRUE(edges[0].others_can_save());
+}
+
 TEST_F(Witnessing, SeversAnEdgeThatHearsOnlyItsOwnZoneUntilAnotherAnswers) {
   start("aabc");
   for (const char* far : {"2", "3"}) world.isolate(far);
