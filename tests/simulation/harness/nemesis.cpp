@@ -55,24 +55,26 @@ void Nemesis::repair_later(Node& node) {
   });
 }
 
+bool Nemesis::is_busy(const Node& node) const {
+  return cluster_.troubled(node) || draining_.contains(node.name());
+}
+
+bool Nemesis::is_sound(const Node& node) const {
+  return !is_busy(node) && cluster_.in_every_map(node) &&
+         (node.role() != NodeRole::kEdge || simulation_.page_lists(node)) &&
+         std::ranges::none_of(cluster_.faults(), [&](const check::Fault& fault) {
+           return fault.node == node.name() && fault.until > cluster_.elapsed() - kRejoin;
+         });
+}
+
 // A node of this role that may fail now, or null.
 template <typename Role>
 Node* Nemesis::spare(std::deque<Role>& role) {
-  const auto busy = [this](const Node& node) {
-    return cluster_.troubled(node) || draining_.contains(node.name());
-  };
-  const auto sound = [&](const Node& node) {
-    return !busy(node) && cluster_.in_every_map(node) &&
-           (node.role() != NodeRole::kEdge || simulation_.page_lists(node)) &&
-           std::ranges::none_of(cluster_.faults(), [&](const check::Fault& fault) {
-             return fault.node == node.name() && fault.until > cluster_.elapsed() - kRejoin;
-           });
-  };
   Node& node = any(role);
-  if (busy(node)) return nullptr;
+  if (is_busy(node)) return nullptr;
   if (weather_ >= Weather::kDisaster || node.role() == NodeRole::kDirector) return &node;
   const std::size_t unsound = std::ranges::count_if(
-      role, [&](const Node& other) { return &other == &node || !sound(other); });
+      role, [&](const Node& other) { return &other == &node || !is_sound(other); });
   return unsound <= std::min<std::size_t>(role.size() / 2, 2) ? &node : nullptr;
 }
 
@@ -82,16 +84,19 @@ StoreNode* Nemesis::spare_replica() {
   const auto unsound = std::ranges::count_if(cluster_.replicas, [this](const StoreNode& other) {
     return cluster_.troubled(other) || !other.ready();
   });
-  return unsound < cluster_.shape().replicas / 2 || weather_ != Weather::kRough ? &replica
-                                                                                : nullptr;
+  const bool keeps_quorum = weather_ == Weather::kRough || weather_ == Weather::kZoneLoss;
+  return unsound < cluster_.shape().replicas / 2 || !keeps_quorum ? &replica : nullptr;
 }
 
 void Nemesis::strike() {
   if (weather_ == Weather::kStoreStorm) {
     return random_below(random_, 6) == 0 ? cut_from_store() : strike_replica();
   }
+  if (has_zones(weather_) && random_below(random_, 3) != 0 && strike_zone()) return;
   if (weather_ == Weather::kNoQuorum) strike_replica();
-  const std::uint64_t choice = random_below(random_, weather_ == Weather::kDisaster ? 16 : 12);
+  const std::uint64_t choice = random_below(random_, weather_ >= Weather::kDisaster ? 16 : 12);
+  // A lost zone leaves nothing to spare but the control plane.
+  if (weather_ == Weather::kZoneLoss && !lost_zones_.empty() && choice != 6 && choice != 9) return;
   if (choice < 7) {
     Node* node = choice < 3   ? spare(cluster_.edges)
                  : choice < 6 ? spare(cluster_.stream_servers)
@@ -108,6 +113,30 @@ void Nemesis::strike() {
   } else {
     choice == 12 ? cut_power() : cut_from_store();
   }
+}
+
+bool Nemesis::strike_zone() {
+  const Zone zone = kZones[random_below(random_, kZones.size())];
+  const auto stands_in = [&](const Node& node) {
+    return node.zone() == zone ? !is_busy(node) : is_sound(node);
+  };
+  const bool others_suffice =
+      lost_zones_.empty() && std::ranges::all_of(cluster_.edges, stands_in) &&
+      std::ranges::all_of(cluster_.stream_servers, stands_in) &&
+      std::ranges::all_of(cluster_.replicas,
+                          [this](const StoreNode& node) { return !is_busy(node) && node.ready(); });
+  if (!others_suffice && (weather_ == Weather::kZoneLoss || random_below(random_, 2) == 0))
+    return false;
+  if (!lost_zones_.insert(zone).second) return false;
+  const auto fault = static_cast<ZoneFault>(random_below(random_, kZoneFaultNames.size()));
+  note(fmt::format("{} {}", name_of(fault), zone_name(zone)));
+  cluster_.strike_zone(zone, fault);
+  later([this, zone] {
+    note("repair " + zone_name(zone));
+    cluster_.repair_zone(zone);
+    simulation_.at(cluster_.elapsed() + kRejoin, [this, zone] { lost_zones_.erase(zone); });
+  });
+  return true;
 }
 
 void Nemesis::strike_node(Node& node) {

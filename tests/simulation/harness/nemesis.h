@@ -15,16 +15,24 @@ enum class Weather : std::uint8_t {
   kOverload,
   // The same on a server so small that its reserve is one slot, and cannot hide a miscount.
   kTenSlots,
+  // Three zones, which fail one at a time, between spells of rough weather. Every promise holds.
+  kZoneLoss,
   // Anything, up to power loss everywhere. Viewers may wait, but get no wrong frame or position.
   kDisaster,
   // As harsh, for the store alone, and several times as often.
   kStoreStorm,
+  // A disaster in three zones, any of which may fail on top of it.
+  kZoneDisaster,
 };
 
 constexpr const char* name_of(Weather weather) {
-  constexpr std::array kNames{"calm",      "rough",    "no-quorum",  "overload",
-                              "ten-slots", "disaster", "store-storm"};
+  constexpr std::array kNames{"calm",      "rough",    "no-quorum",   "overload",     "ten-slots",
+                              "zone-loss", "disaster", "store-storm", "zone-disaster"};
   return kNames.at(static_cast<std::size_t>(weather));
+}
+
+constexpr bool has_zones(Weather weather) {
+  return weather == Weather::kZoneLoss || weather == Weather::kZoneDisaster;
 }
 
 // Does random faults to a cluster during [from, to), and has repaired them all by `to`.
@@ -37,6 +45,7 @@ class Nemesis {
 
  private:
   void strike();
+  bool strike_zone();
   void strike_node(Node& node);
   void cut_one_way(Node& node);
   void strike_successor();
@@ -46,6 +55,8 @@ class Nemesis {
   void cut_power();
   void cut_from_store();
 
+  bool is_busy(const Node& node) const;
+  bool is_sound(const Node& node) const;
   template <typename Role>
   Node* spare(std::deque<Role>& role);
   StoreNode* spare_replica();
@@ -63,6 +74,7 @@ class Nemesis {
   Random random_;
   Weather weather_;
   Duration to_;
+  std::set<Zone> lost_zones_;  // Until their nodes have had time to rejoin.
   std::set<Address> draining_;
   std::map<Address, SimulatedDisk::Contents> old_disks_;
   std::set<Address> lost_disks_;  // Until the replica has caught up.

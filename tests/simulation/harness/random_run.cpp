@@ -39,6 +39,15 @@ Shape draw_shape(Random& random, Weather weather, int viewers) {
   shape.tls =
       random_below(random, 2) == 0 && shape.viewer_distance + shape.latency + shape.jitter < 45ms;
   shape.edge.standbys_from = any_of<std::size_t>(random, {0, shape.edge.standbys_from});
+  if (has_zones(weather)) {
+    shape.zones = true;
+    shape.listed = random_below(random, 2) == 0;
+    shape.edges = any_of(random, {3, 4, 7});
+    shape.stream_servers = any_of(random, {3, 4, 7});
+    // The way to another zone comes on top, and must fit the same 80 ms.
+    shape.latency = std::min<Duration>(shape.latency, 3ms);
+    shape.viewer_distance = std::min<Duration>(shape.viewer_distance, 10ms);
+  }
   // Small edges make the director cut lectures into bands. Only a disaster runs short of room.
   const int room = weather == Weather::kDisaster ? any_of(random, {1, 4}) : any_of(random, {4, 9});
   shape.edge.capacity = std::max(viewers * room / 2 / shape.edges, 8);
@@ -64,7 +73,9 @@ Audience restless(Random& random, const Shape& shape, const std::string& prefix,
   TraceBuilder builder(random(), prefix);
   builder.add_restless(viewers - viewers / 4, from, to, kLectures, shape.lecture_frames);
   builder.add_cohort(viewers / 4, from + 1s, 0, 20);
-  return {builder.build(), to, any_of<Duration>(random, {0s, 8s, kDefaultTimeshift})};
+  Audience audience{builder.build(), to, any_of<Duration>(random, {0s, 8s, kDefaultTimeshift})};
+  if (shape.zones) audience.zone = kZones[random_below(random, kZones.size())];
+  return audience;
 }
 
 // Two devices for each of a few students, one of which sleeps, stops reading or loses its network.
@@ -125,7 +136,9 @@ std::vector<Weather> weathers_of(std::uint32_t seed) {
   if (seed % 100 == 0) return {Weather::kCalm, Weather::kOverload, Weather::kTenSlots};
   if (digit == 0) return {Weather::kCalm, Weather::kOverload};
   if (digit < 3) return {Weather::kRough, Weather::kNoQuorum};
+  if (digit < 5) return {Weather::kRough, Weather::kZoneLoss};
   if (digit < 7) return {Weather::kRough};
+  if (digit == 7) return {Weather::kDisaster, Weather::kZoneDisaster};
   return {digit < 9 ? Weather::kDisaster : Weather::kStoreStorm};
 }
 

@@ -49,6 +49,11 @@ std::size_t Simulation::add(Audience audience) {
   machine.set_site(audience.zone);
   if (shape.tls) machine.use_tls();
   Crowd& crowd = crowds_.emplace_back(std::move(audience.trace));
+  if (shape.listed) {
+    machine.list_for(zone_name(audience.zone));
+    for (const StudentId& student : crowd.trace.students)
+      homes_[student] = zone_name(audience.zone);
+  }
   load::SwarmSettings settings;
   settings.start = start_;
   settings.end = audience.end;
@@ -157,8 +162,9 @@ void Simulation::fetch_map() {
 }
 
 wire::Route Simulation::route(Time now, GroupKey group, const StudentId& student, Frame start) {
+  const RouteKey key{group, homes_.contains(student) ? homes_.at(student) : ZoneName()};
   return router_
-      .route_for_page(student, now.time_since_epoch() + clock_offset_, group,
+      .route_for_page(student, now.time_since_epoch() + clock_offset_, key,
                       cluster_.shape().lecture_frames, start)
       .value_or(wire::Route{});
 }

@@ -187,7 +187,7 @@ void World::accept(Host& host, LinkId link, const Packet& packet) {
   host.links_.emplace(link, handler);
   push(link, {Packet::Kind::kAccept});
   if (!viewer) return handler->on_open(host.now(), link);
-  const Grant grant{.student = packet.bytes->joined()};
+  const Grant grant{.student = packet.bytes->joined(), .zone = pipes_.at(link).to->listed_for_};
   host.viewer_handler_->on_viewer(host.now(), link, grant);
 }
 
