@@ -23,6 +23,7 @@ class StreamService final : public Service {
     });
     context.loop.add(relay_);
     server_.pass_on([this](Time now) { return member_.known_clock(now); });
+    server_.keep_zone_reserve(member_);
     context.loop.add(server_);
     context.loop.add(member_);
   }

@@ -210,6 +210,7 @@ Report encode(const LoadReport& report) {
   message.set_used(report.load.used);
   message.set_shards_reached(report.load.shards_reached);
   message.set_room(report.load.room);
+  message.set_booked(static_cast<float>(report.load.booked));
   message.set_tightest(static_cast<std::uint32_t>(report.load.tightest));
   for (const auto& [room, each] : report.load.resources) {
     if (each == 0) break;
@@ -247,6 +248,8 @@ std::optional<LoadReport> decode(const Report& message) {
                              .tightest = static_cast<wire::Shortage>(message.tightest())},
                     .streams = message.streams(),
                     .receiving = message.receiving()};
+  if (!std::isfinite(message.booked())) return std::nullopt;
+  report.load.booked = message.booked();
   Resources& resources = report.load.resources;
   for (int index = 0; index < std::min<int>(message.resources_size(), resources.size()); ++index) {
     const control::Resource& resource = message.resources(index);

@@ -83,6 +83,7 @@ struct NodeLoad {
   std::uint32_t room = 0;  // How many of those it has measured that it could carry. 0 if unknown.
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
   Resources resources;
+  double booked = 0;  // The share of its room that is taken or promised.
 };
 
 // The less of a node's measured room and its setting, where 0 is neither known nor set.

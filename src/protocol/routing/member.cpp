@@ -386,6 +386,8 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   surplus_ = standing.surplus();
   crowded_from_ = standing.crowded_from();
   newcomer_level_ = 1 - standing.reserve_share();
+  zone_level_ = {1 - standing.zone_reserve_share(),
+                 now - promise::kRecovery - control::kBeatInterval};
   if (!std::exchange(joined_, true)) {
     spdlog::info("{} joined director {}", config_.self.name, director_);
   }

@@ -106,6 +106,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   bool others_have_room() const override;
   double newcomer_level() const override { return newcomer_level_; }
   double reserve_nodes() const override { return config_.reserve_nodes; }
+  ZoneLevel zone_level() const override { return zone_level_; }
   Duration cluster_clock(Time now) const override { return now.time_since_epoch() + clock_offset_; }
   bool knows_clock() const override { return !director_.empty(); }
 
@@ -153,6 +154,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   NodeName director_;
   Duration clock_offset_;
   double newcomer_level_ = 1;
+  ZoneLevel zone_level_;
   std::uint32_t crowded_from_ = 0;
   std::uint32_t surplus_ = 0;
   std::uint64_t revision_ = 1;

@@ -12,6 +12,18 @@ constexpr int kHalvings = 24;
 
 }  // namespace
 
+double level_at(std::span<const Holding> pool, double total) {
+  double low = 0;
+  double high = 1;
+  for (int step = 0; step < kHalvings; ++step) {
+    const double level = (low + high) / 2;
+    double filled = 0;
+    for (const Holding& node : pool) filled += std::max(node.used, level * node.room);
+    (filled < total ? low : high) = level;
+  }
+  return high;
+}
+
 double newcomer_level(std::span<const Holding> pool, double reserve_nodes) {
   double room = 0;
   double largest = 0;
@@ -22,15 +34,7 @@ double newcomer_level(std::span<const Holding> pool, double reserve_nodes) {
   // Nothing is gained by keeping more than the other nodes could ever offer to victims.
   const double reserve =
       std::max(std::min(reserve_nodes * largest, room - largest), kLeastReserveOfLargest * largest);
-  double low = 0;
-  double high = 1;
-  for (int step = 0; step < kHalvings; ++step) {
-    const double level = (low + high) / 2;
-    double filled = 0;
-    for (const Holding& node : pool) filled += std::max(node.used, level * node.room);
-    (filled < room - reserve ? low : high) = level;
-  }
-  return high;
+  return level_at(pool, room - reserve);
 }
 
 std::vector<double> newcomer_levels(std::span<const Holding> pool, double reserve_nodes,
@@ -50,6 +54,19 @@ std::vector<double> newcomer_levels(std::span<const Holding> pool, double reserv
     levels.push_back(gets_a_step ? level + (step - part + 0.5) / node.room : level);
   }
   return levels;
+}
+
+void ZoneReserve::follow(const ZoneLevel& word) {
+  level_ = word.share;
+  for (; !victims_.empty() && victims_.front().first < word.as_of; victims_.pop_front())
+    victims_share_ -= victims_.front().second;
+  if (victims_.empty()) victims_share_ = 0;  // Rounding errors end here.
+}
+
+void ZoneReserve::add_victim(Time now, double share) {
+  if (share <= 0 || newcomer_level() >= 1) return;
+  victims_.emplace_back(now, share);
+  victims_share_ += share;
 }
 
 }  // namespace convoy

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <span>
 #include <vector>
+
+#include "base/core/time.h"
 
 namespace convoy {
 
@@ -18,6 +21,9 @@ struct Holding {
   double room = 0;
 };
 
+// The share of its room to which each node can be filled before the pool holds `total`.
+double level_at(std::span<const Holding> pool, double total);
+
 // The share of its room up to which each node of the pool may take new demand, so that the pool
 // keeps a reserve that covers `reserve_nodes` times its largest node. It falls as nodes pass it
 // with owed demand, so an empty node takes no newcomer until the reserve is whole again.
@@ -27,5 +33,26 @@ double newcomer_level(std::span<const Holding> pool, double reserve_nodes);
 // up to a step short of it. So the first few get those parts, put together.
 std::vector<double> newcomer_levels(std::span<const Holding> pool, double reserve_nodes,
                                     double step);
+
+// The director's word on the share of a node's room that newcomers may fill, so that the cluster
+// would have room for a lost zone's load.
+struct ZoneLevel {
+  double share = 1;
+  Time as_of{};  // It allows for the failures before then.
+};
+
+// One node's part of the reserve for a zone. Victims take that, and not the newcomers' room, until
+// the director's word allows for their failure. The director may have failed with the zone.
+class ZoneReserve {
+ public:
+  void follow(const ZoneLevel& word);
+  void add_victim(Time now, double share);
+  double newcomer_level() const { return level_ + victims_share_; }
+
+ private:
+  double level_ = 1;
+  std::deque<std::pair<Time, double>> victims_;
+  double victims_share_ = 0;
+};
 
 }  // namespace convoy

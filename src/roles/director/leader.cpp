@@ -150,6 +150,7 @@ void Leader::answer(Time now, LinkId link, Peer& peer) {
   if (taken_over_ && !(peer.gets_map() && roster_.awaits_others(now, entry))) {
     control::Standing& standing = *message.mutable_standing();
     standing.set_clock_us(clock(now).count());
+    standing.set_zone_reserve_share(1 - entry.zone_level);
     standing.set_drain_ordered(entry.drain_ordered);
     standing.set_order_version(entry.order_version);
     standing.set_stranded(entry.stranded);
@@ -207,6 +208,7 @@ void Leader::take_over(Time now) {
   spdlog::info("{} takes over with map version {} and {} placed groups", name_,
                router_.map().version, router_.map().placements.size());
   for (const auto& [name, node] : router_.map().nodes) roster_.expect(now, node);
+  roster_.review_room(now, reserve_nodes_);  // Or the first answers would open the reserve.
   publish(roster_.changes_to(router_.map()));
   taken_over_ = true;
   // By then every edge that has found this director has reported.

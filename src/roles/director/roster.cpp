@@ -10,6 +10,7 @@
 #include "protocol/routing/control_link.h"
 #include "protocol/routing/reserve.h"
 #include "roles/director/share.h"
+#include "roles/director/zone_levels.h"
 
 namespace convoy {
 namespace {
@@ -29,10 +30,6 @@ constexpr double kLevelRisesPerSecond = 0.01;
 
 constexpr double kFullFrom = 0.97;  // Shares of an edge's limit. The gap keeps the map steady.
 constexpr double kFullUntil = 0.92;
-
-bool is_heard(Time now, const Roster::Entry& entry) {
-  return entry.link != 0 && now - entry.last_heard <= kSuspectAfter;
-}
 
 // Only `each` is set.
 Resources mean_viewer(const std::map<NodeName, Roster::Entry>& entries) {
@@ -59,6 +56,19 @@ double room_for(const Resources& viewer, const Roster::Entry& edge) {
   return std::isfinite(room) ? room : edge.room;
 }
 
+bool is_zone_lost(const std::map<NodeName, Roster::Entry>& entries, const NodeInfo& node) {
+  return !node.zone.empty() && std::ranges::none_of(entries, [&](const auto& named) {
+    const Roster::Entry& other = named.second;
+    return other.alive && other.info.role == node.role && other.info.zone == node.zone;
+  });
+}
+
+// In an edge's own viewers. Its level grants it half of its part of what is free.
+double zone_limit(const Roster::Entry& edge) {
+  return edge.zone_level < 1 ? edge.used + 2 * (edge.zone_level - edge.booked) * edge.room
+                             : HUGE_VAL;
+}
+
 void update_draining(Time now, Roster::Entry& entry) {
   const bool draining = entry.drain_ordered || entry.leaving || entry.stranded;
   if (std::exchange(entry.info.draining, draining) != draining) entry.draining_since = now;
@@ -81,6 +91,10 @@ void learn_order(Roster::Entry& entry, bool drain, std::uint64_t version) {
 // An earlier report may have been made before the node, or those who send it work, had the order.
 bool Roster::Entry::drained() const {
   return alive && info.draining && used == 0 && last_report > draining_since + kSuspectAfter;
+}
+
+bool is_heard(Time now, const Roster::Entry& entry) {
+  return entry.link != 0 && now - entry.last_heard <= kSuspectAfter;
 }
 
 std::uint32_t Roster::Entry::capacity() const { return capacity_of(room, info.capacity); }
@@ -166,6 +180,8 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   Entry& entry = entries_.at(name);
   entry.used = load.used;
   entry.room = load.room;
+  // Up to 0.4.0, a node states only what is used.
+  entry.booked = load.booked > 0 || load.room == 0 ? load.booked : 1.0 * load.used / load.room;
   entry.tightest = load.tightest;
   entry.resources = load.resources;
   entry.shards_reached = load.shards_reached;
@@ -207,20 +223,19 @@ std::uint32_t Roster::count_heard(Time now) const {
       entries_, [now](const auto& named) { return is_heard(now, named.second); }));
 }
 
-void Roster::review_room(Time now, double reserve_nodes) {
-  for (auto& [name, entry] : entries_) {
-    entry.passed_over =
-        entry.unfit_since <= now - kPassOverAfter && best_peer(now, entry) < entry.impairment;
-  }
+void Roster::review_levels(Time now, double reserve_nodes) {
   const Resources viewer = mean_viewer(entries_);
+  for (auto& [name, entry] : entries_) entry.common_room = room_for(viewer, entry);
+  review_zone_levels(now, entries_, NodeRole::kStream);
+  const bool zone_reserve = review_zone_levels(now, entries_, NodeRole::kEdge);
   std::vector<Holding> pool;
   for (const auto& [name, entry] : entries_) {
     if (entry.info.role != NodeRole::kEdge || entry.room == 0) continue;
-    const double room = room_for(viewer, entry);
-    const double weight = room / entry.room;
+    const double weight = entry.common_room / entry.room;
     if (entry.alive) {
-      pool.push_back({entry.used * weight, entry.takes_load() ? room : 0.0});
-    } else if (now - entry.last_heard < promise::kRecovery) {
+      pool.push_back({entry.used * weight, entry.takes_load() ? entry.common_room : 0.0});
+    } else if (now - entry.last_heard < promise::kRecovery && !zone_reserve) {
+      // A zone's reserve would hold these already.
       pool.push_back({.used = entry.victims * weight});
     }
   }
@@ -234,14 +249,23 @@ void Roster::review_room(Time now, double reserve_nodes) {
                         ? 1
                         : std::min(convoy::newcomer_level(pool, reserve_nodes),
                                    std::max(convoy::newcomer_level(equals, reserve_nodes), risen));
+}
+
+void Roster::review_room(Time now, double reserve_nodes) {
+  for (auto& [name, entry] : entries_) {
+    entry.passed_over =
+        entry.unfit_since <= now - kPassOverAfter && best_peer(now, entry) < entry.impairment;
+  }
+  review_levels(now, reserve_nodes);
   for (auto& [name, entry] : entries_) {
     NodeInfo& node = entry.info;
     if (node.role != NodeRole::kEdge) continue;
     const auto reaches = [used = entry.used](bool did, double limit) {
       return used >= (did ? kFullUntil : kFullFrom) * limit;
     };
+    const double limit = std::min(newcomer_level_ * entry.room, zone_limit(entry));
     node.spent = entry.room > 0 && reaches(node.spent, entry.room);
-    node.full = (entry.room > 0 && reaches(node.full, newcomer_level_ * entry.room)) ||
+    node.full = (entry.room > 0 && reaches(node.full, limit)) ||
                 (node.capacity > 0 && reaches(node.full, node.capacity));
     if (entry.passed_over) node.full = node.spent = true;
   }
@@ -250,15 +274,18 @@ void Roster::review_room(Time now, double reserve_nodes) {
 void Roster::review_slots(double reserve_nodes) {
   std::vector<Holding> pool;
   double edges = 0;
+  double outside_zone_reserve = 0;
   for (const auto& [name, entry] : entries_) {
     if (!entry.takes_load()) continue;
     if (entry.info.role == NodeRole::kEdge) ++edges;
     if (entry.info.role != NodeRole::kStream) continue;
     pool.push_back({static_cast<double>(entry.used), static_cast<double>(entry.capacity())});
+    outside_zone_reserve += std::max(entry.zone_level * entry.capacity() - entry.used, 0.0);
   }
   const double level = convoy::newcomer_level(pool, reserve_nodes);
   double free = 0;
   for (const Holding& server : pool) free += std::max(level * server.room - server.used, 0.0);
+  free = std::min(free, outside_zone_reserve);
   // Slots come and go by the second, so a shortage ends only at twice the mark.
   short_of_slots_ = !pool.empty() && free < (short_of_slots_ ? 2 : 1) * edges * kFramesPerSecond;
 }
@@ -389,14 +416,21 @@ std::vector<LinkId> Roster::expire(Time now) {
     entry.victims = std::exchange(entry.used, 0);
     if (entry.link != 0) links.push_back(std::exchange(entry.link, 0));
   }
-  std::erase_if(entries_, [now](const auto& named) {
-    const Entry& entry = named.second;
-    // A node that has missed an undrain would bring the drain back from its disk.
-    return !entry.alive && !entry.drain_ordered &&
-           entry.order_version_heard == entry.order_version &&
-           now - entry.last_heard > kForgetAfter;
-  });
+  forget_the_long_dead(now);
   return links;
+}
+
+void Roster::forget_the_long_dead(Time now) {
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    Entry& entry = next->second;
+    // A node that has missed an undrain would bring the drain back from its disk.
+    const bool due = !entry.alive && !entry.drain_ordered &&
+                     entry.order_version_heard == entry.order_version &&
+                     now - std::max(entry.last_heard, entry.reprieved) > kForgetAfter;
+    if (due) entry.reprieved = now;
+    // Were a lost zone forgotten, the others would begin to cover a second.
+    next = due && !is_zone_lost(entries_, entry.info) ? entries_.erase(next) : std::next(next);
+  }
 }
 
 MapDelta Roster::changes_to(const ClusterMap& map) const {

@@ -24,7 +24,8 @@ class Roster {
     LinkId link = 0;
     bool alive = false;
     Time last_heard{};
-    Time deadline{};  // It is dead if not heard by then.
+    Time deadline{};   // It is dead if not heard by then.
+    Time reprieved{};  // When it would have been forgotten, had its whole zone not been lost.
     bool drain_ordered = false;
     // Of two orders, the one with the higher version stands. 0 if there has been none.
     std::uint64_t order_version = 0;
@@ -48,6 +49,9 @@ class Roster {
     std::uint32_t room = 0;
     wire::Shortage tightest = wire::Shortage::kNone;
     Resources resources;
+    double common_room = 0;     // `room`, in units that all nodes of its role share.
+    double booked = 0;          // A share of that.
+    double zone_level = 1;      // As ZoneLevel has it.
     std::uint32_t victims = 0;  // What it carried when it died.
     Time last_report{};
     // For an edge: share::kMost in viewers, or 0 if unknown, and those whom it should hand over.
@@ -114,6 +118,8 @@ class Roster {
  private:
   bool is_cut_off(Time now) const;
   bool is_severed(Time now) const;
+  void forget_the_long_dead(Time now);
+  void review_levels(Time now, double reserve_nodes);
   // That of the best other node of its role which is heard and does not drain, or `kUnready`.
   Impairment best_peer(Time now, const Entry& entry) const;
 
@@ -125,5 +131,8 @@ class Roster {
   Time cut_off_since_ = kNever;
   Time hold_until_{};  // Nobody is declared dead before then.
 };
+
+// It has a link, and its last beat is not overdue.
+bool is_heard(Time now, const Roster::Entry& entry);
 
 }  // namespace convoy

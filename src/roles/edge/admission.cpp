@@ -116,14 +116,14 @@ Shortage Admission::book(Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   const Viewer::Place& place = viewer.place;
   const bool owed = request.demand == Demand::kOwed;
+  const bool victim =
+      owed && request.intent != Intent::kHandover && request.intent != Intent::kPausedHandover;
   const Work copy = work_of_sending(request.lecture, request.play.speed);
   if (owed && place.held_ && !grows(viewer)) return Shortage::kNone;
   if (!place.held_) {
     if (!owed && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
     // A victim has nowhere better to be, whereas one who moves is playing.
-    const bool can_wait =
-        !owed || request.intent == Intent::kHandover || request.intent == Intent::kPausedHandover;
-    if (can_wait && room_.guard() != Shortage::kNone) return room_.guard();
+    if (!victim && room_.guard() != Shortage::kNone) return room_.guard();
     // A jammed link takes a victim only in place of another, as when its own viewers dial anew.
     if (places_taken_ >= places_in_jam_) return Shortage::kLink;
   }
@@ -133,6 +133,7 @@ Shortage Admission::book(Viewer& viewer) {
   Room::Load load = load_of(booked() + copy + stream + place.work_ * -1, request.demand);
   const Shortage tightest = load.tightest();
   double level = owed ? 1 : directory_.newcomer_level();
+  if (!owed && grows(viewer)) level = std::min(level, zone_reserve_.newcomer_level());
   if (!grows(viewer)) {
     // A paused viewer's place was kept for this. A seek costs the link only its lead-in, so it
     // takes nothing from the reserve while the link is the fuller.
@@ -143,6 +144,7 @@ Shortage Admission::book(Viewer& viewer) {
   if (place.held_) return Shortage::kNone;
   hold_place(viewer, request);
   if (owed && request.intent == Intent::kRecovery) ++victims_;
+  if (victim) zone_reserve_.add_victim(looked_, load.share() / static_cast<double>(places_taken_));
   return Shortage::kNone;
 }
 
@@ -173,6 +175,7 @@ void Admission::watch(Time now, const Viewer& viewer) {
 bool Admission::look(Time now) {
   if (reviewed_ == kNever) reviewed_ = now;
   looked_ = now;
+  zone_reserve_.follow(directory_.zone_level());
   table_.debt().pay_until(now);
   if (now - reviewed_ >= Room::kReadEvery) review_streams(now);
   const std::uint64_t sent = stats_.frames_sent - std::exchange(frames_sent_, stats_.frames_sent);
@@ -270,6 +273,7 @@ void Admission::describe(EdgeStats& stats) const {
   // Whatever is booked, a resource that is in trouble is full.
   stats.processor_load = std::max<double>(load.processor, room_.guard() == Shortage::kProcessor);
   stats.link_load = std::max<double>(load.link, room_.guard() == Shortage::kLink);
+  stats.booked = load.share();
   stats.newcomer_level = directory_.newcomer_level();
   stats.steering_share = steering_share_;
   const bool by_ceiling = ceiling_ > 0 && (room == 0 || ceiling_ < room * stats.newcomer_level);

@@ -51,6 +51,7 @@ class Admission {
   StreamTable& table_;
   const EdgeStats& stats_;
   Room room_;
+  ZoneReserve zone_reserve_;
   std::size_t places_taken_ = 0;
   std::size_t places_in_jam_ = SIZE_MAX;  // The fewest since the link jammed.
   Work places_;                           // Of all who hold one.

@@ -38,7 +38,8 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
           .shards_reached = shards_reached,
           .room = static_cast<std::uint32_t>(now.room),
           .tightest = now.tightest,
-          .resources = now.resources};
+          .resources = now.resources,
+          .booked = now.booked};
 }
 
 std::size_t Edge::viewers() const { return connections_->places_taken(); }

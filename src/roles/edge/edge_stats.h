@@ -32,6 +32,7 @@ struct EdgeStats {
   Resources resources;
   double processor_load = 0;  // These three are shares of the room.
   double link_load = 0;
+  double booked = 0;  // The higher of those, were neither in trouble.
   double newcomer_level = 1;
   double steering_share = 1;  // Of its streams, which may go in small messages.
 

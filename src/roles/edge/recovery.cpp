@@ -178,7 +178,8 @@ void Recovery::restart(Time now, const Gathering& gathering, SharedStream& strea
   for (Viewer* viewer : stream.audience()) viewer->victim.step_ = Step::kSettled;
   if (gathering.place) stream.move_to(stream.earliest_needed());
   const bool lead_in = gathering.place && gathering.place->old_stream == 0;
-  table_.open_source(now, stream, lead_in, stream.demand(), now + promise::kTimeToFindSlot);
+  table_.open_source(now, stream, lead_in, stream.demand(), now + promise::kTimeToFindSlot,
+                     /*queue_until=*/{}, /*can_wait=*/false, /*for_victims=*/true);
 }
 
 // Without a quorum, a viewer who has run out of video may not go on past their last acknowledged

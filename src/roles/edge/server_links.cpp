@@ -164,7 +164,7 @@ std::uint64_t ServerLinks::share_of(std::uint64_t promised, const Server& server
 
 bool ServerLinks::orphans_fit() const {
   std::uint64_t orphans = 0;
-  for (const auto& [address, carried] : orphaned_) orphans += carried.second;
+  for (const auto& [address, carried] : orphaned_) orphans += carried.millislots;
   return orphans <= free_millislots();
 }
 
@@ -178,7 +178,7 @@ wire::Shortage ServerLinks::tightest() const {
 // Only the servers that this edge uses can take its victims, so the reserve is kept among them.
 // That needs no director, and is never less than the cluster as a whole would keep.
 void ServerLinks::review_reserve(Time now) {
-  std::erase_if(orphaned_, [now](const auto& entry) { return entry.second.first <= now; });
+  std::erase_if(orphaned_, [now](const auto& entry) { return entry.second.until <= now; });
   const bool any_ready = std::ranges::any_of(
       servers_, [](const auto& entry) { return entry.second.answering && !entry.second.unready; });
   const bool any_stays = std::ranges::any_of(servers_, [](const auto& entry) {
@@ -193,13 +193,15 @@ void ServerLinks::review_reserve(Time now) {
         {static_cast<double>(server.taken_millislots()), counts ? server.total_millislots : 0.0});
   }
   for (const auto& [address, orphans] : orphaned_) {
-    pool.push_back({.used = static_cast<double>(orphans.second)});
+    if (!orphans.in_zone_reserve) pool.push_back({.used = static_cast<double>(orphans.millislots)});
   }
   const std::vector<double> levels =
       newcomer_levels(pool, directory_.reserve_nodes(), /*step=*/1000);
   auto level = levels.begin();
   for (auto& [address, server] : servers_) {
     if (server.answering) server.newcomer_level = *level++;
+    if (server.zone_reserve_share > 0)
+      server.newcomer_level = std::min(server.newcomer_level, 1 - server.zone_reserve_share);
   }
   answering_ =
       std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.answering; });
@@ -278,7 +280,7 @@ void ServerLinks::make_round(Time now) {
                 [](const auto& entry) { return !entry.second.listed && entry.second.link == 0; });
   review_reserve(now);
   for (const auto& [address, orphans] : orphaned_)
-    sleeps_until_ = std::min(sleeps_until_, orphans.first);
+    sleeps_until_ = std::min(sleeps_until_, orphans.until);
 }
 
 void ServerLinks::choose_lookout() {
@@ -407,6 +409,7 @@ void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
   server.total_millislots = delivery.total_millislots();
   server.margin_millislots = delivery.margin_millislots();
   server.promised_millislots = delivery.promised_millislots();
+  server.zone_reserve_share = delivery.zone_reserve_share();
   server.congested = delivery.congested();
   server.guarded = delivery.guarded();
   server.unready = delivery.unready() || (delivery.empty() && !library_.empty());
@@ -434,7 +437,11 @@ void ServerLinks::lose(Time now, Server& server, const char* why) {
   network_.reset(server.link);
   by_link_.erase(std::exchange(server.link, 0));
   if (std::exchange(server.answering, false)) {
-    orphaned_[server.entry.address] = {now + promise::kRecovery, server.taken_millislots()};
+    const bool in_zone_reserve = std::ranges::any_of(servers_, [](const auto& entry) {
+      return entry.second.answering && entry.second.zone_reserve_share > 0;
+    });
+    orphaned_[server.entry.address] = {now + promise::kRecovery, server.taken_millislots(),
+                                       in_zone_reserve};
     if (!orphans_fit()) short_until_ = now + promise::kRecovery;
     review_reserve(now);
   }

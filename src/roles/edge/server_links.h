@@ -44,6 +44,7 @@ class ServerLinks : public VideoLinkHandler {
     std::uint64_t promised_millislots = 0;
     std::uint64_t promised_by_this_edge = 0;  // As last sent.
     double newcomer_level = 0;                // The share of its room that new demand may fill.
+    double zone_reserve_share = 0;
     wire::Shortage tightest = wire::Shortage::kSlots;
     bool congested = false;
     bool guarded = false;
@@ -172,9 +173,14 @@ class ServerLinks : public VideoLinkHandler {
   std::optional<std::uint64_t> revision_;
   stream_link::DeliveryReader reader_;
   // What servers that have just failed carried, for all edges, and until when it needs a place.
-  std::map<Address, std::pair<Time, std::uint64_t>> orphaned_;
   std::size_t answering_ = 0;
   Tally home_;  // As of the last round.
+  struct Orphans {
+    Time until;
+    std::uint64_t millislots = 0;
+    bool in_zone_reserve = false;  // Then the other servers keep room for them already.
+  };
+  std::map<Address, Orphans> orphaned_;
   Time short_until_ = Time::min();
   bool congested_ = false;
   Time last_heard_;

@@ -142,6 +142,7 @@ void SourcePool::ask(Time now, StreamId stream, Source& source, ServerLinks::Ser
   open.set_first(std::max(source.next, request.first));
   open.set_lead_in(source.next < request.first);
   open.set_can_wait(request.can_wait && !source.started());
+  open.set_for_victims(request.for_victims && !source.started());
   if (demand == Demand::kNew) {
     open.set_newcomer_level(server->newcomer_level);
   } else if (!source.evicted_from.empty()) {

@@ -44,6 +44,7 @@ class SourcePool : ServerLinks::Listener {
     Time queue_until;  // If every server is full. Owed demand queues until its deadline anyway.
     std::size_t viewers = 1;
     bool can_wait = false;  // A refusal stops nobody who is playing.
+    bool for_victims = false;
   };
 
   SourcePool(Network& network, const EdgeDirectory& directory, const Library& library,

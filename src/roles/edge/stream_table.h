@@ -43,7 +43,7 @@ class StreamTable : SourcePool::Listener {
   SharedStream& create(Time now, GroupKey group, const LectureInfo& lecture, Frame first,
                        Time start_time = {});
   void open_source(Time now, SharedStream& stream, bool lead_in, Demand demand, Time deadline,
-                   Time queue_until = {}, bool can_wait = false);
+                   Time queue_until = {}, bool can_wait = false, bool for_victims = false);
   SharedStream* find(StreamId id);
   SharedStream* next_to_pass(Time now, GroupKey group, Frame frame, Duration within,
                              StreamId except = 0);

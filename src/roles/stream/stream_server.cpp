@@ -232,6 +232,7 @@ void StreamServer::end_rest(Time now) {
 void StreamServer::review_room(Time now) {
   debt_.set_rates(room_.link_rate(), work_.bytes, work_.bytes);
   debt_.pay_until(now);
+  if (directory_ != nullptr) zone_reserve_.follow(directory_->zone_level());
   kept_.expire(now);
   for (auto& [link, edge] : edges_) {
     // A congested edge's acknowledgements wait in its own queue, which says nothing of this link.
@@ -308,7 +309,9 @@ Shortage StreamServer::tightest() const {
 NodeLoad StreamServer::report() const {
   return {.used = static_cast<std::uint32_t>((stats_.used_millislots + 999) / 1000),
           .room = static_cast<std::uint32_t>(room_millislots() / 1000),
-          .tightest = tightest()};
+          .tightest = tightest(),
+          .booked = static_cast<double>(stats_.used_millislots + promised_millislots()) /
+                    static_cast<double>(room_millislots())};
 }
 
 bool StreamServer::has_room(const EdgeLink& edge, std::uint64_t millislots,
@@ -367,6 +370,10 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request, Delivery&
   debt_.add(work.bytes * ((request.first() - from) / rate + to_seconds(kLead)) +
             Copies{*lecture}.key_frame_bytes());
   edge.work += work;
+  if (request.for_victims()) {
+    const auto added = static_cast<double>(millislots - std::min(millislots, kept_.millislots()));
+    zone_reserve_.add_victim(now, added / static_cast<double>(room_millislots()));
+  }
   if (!request.has_newcomer_level()) kept_.take(millislots);
   stats_.peak_streams = std::max(stats_.peak_streams, ++stats_.streams);
   ++stats_.opened;
@@ -417,6 +424,7 @@ Delivery StreamServer::describe(Time now) const {
   delivery.set_total_millislots(room);
   delivery.set_margin_millislots(std::max(room_millislots(Demand::kOwed), room) - room);
   delivery.set_promised_millislots(promised_millislots());
+  delivery.set_zone_reserve_share(std::max(1 - zone_reserve_.newcomer_level(), 0.0));
   delivery.set_tightest(static_cast<std::uint32_t>(debt_.full() ? Shortage::kLink : tightest()));
   if (const auto clock = cluster_clock_ ? cluster_clock_(now) : std::nullopt)
     delivery.set_clock_us(clock->count());

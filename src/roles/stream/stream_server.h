@@ -54,6 +54,8 @@ class StreamServer : public LinkHandler, public Actor {
   // For edges that have heard no director. It gives nothing while this node has heard none either.
   using Clock = std::function<std::optional<Duration>(Time)>;
   void pass_on(Clock clock) { cluster_clock_ = std::move(clock); }
+  // `directory` must outlive every later call.
+  void keep_zone_reserve(const EdgeDirectory& directory) { directory_ = &directory; }
   // Has each shipment packed, on any thread but in order for each link. By default the server does
   // that itself.
   using Packer = std::function<void(const std::shared_ptr<Shipment>&)>;
@@ -132,6 +134,8 @@ class StreamServer : public LinkHandler, public Actor {
   Network& network_;
   Library& library_;
   Clock cluster_clock_;
+  const EdgeDirectory* directory_ = nullptr;
+  ZoneReserve zone_reserve_;
   Room room_;
   LinkDebt debt_;  // For the lead-ins and leads of new streams.
   Work work_;      // Of all streams.

@@ -7,9 +7,10 @@
 
 namespace convoy::testing {
 
-ControlPlane::ControlPlane(int directors, int edges, int servers, std::uint32_t seed)
+ControlPlane::ControlPlane(int directors, int edges, int servers, std::uint32_t seed, int zones)
     : world(seed) {
   spdlog::set_level(spdlog::level::off);
+  for (int index = 0; index < zones; ++index) zones_.push_back("z" + std::to_string(index));
   for (int index = 0; index < directors; ++index) directors_.push_back("d" + std::to_string(index));
   for (const Address& director : directors_) start(director);
   for (int index = 0; index < edges; ++index) start("e" + std::to_string(index));
@@ -28,6 +29,7 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
       .seed = ++next_seed_,
       .memory = MemberMemory::decode(disks[name]),
       .remember = [this, name](const MemberMemory& memory) { disks[name] = memory.encode(); }};
+  if (!zones_.empty()) config.self.zone = zones_[std::stoul(name.substr(1)) % zones_.size()];
   if (name.starts_with('d')) {
     config.self.role = NodeRole::kDirector;
     config.remember = nullptr;
@@ -43,6 +45,7 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
   const auto load = [&node](Time) {
     NodeLoad now{node.used, node.indicators};
     now.shards_reached = node.shards_reached;
+    now.room = node.room;
     return now;
   };
   const auto streams = [&node](Time now) {

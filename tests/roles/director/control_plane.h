@@ -38,6 +38,7 @@ class ControlPlane {
  public:
   struct Node {
     std::uint32_t used = 0;
+    std::uint32_t room = 0;
     Indicators indicators;
     std::uint64_t shards_reached = ~std::uint64_t{0};
     Condition condition;
@@ -48,8 +49,8 @@ class ControlPlane {
     std::unique_ptr<Director> director;
   };
 
-  // Starts them all. Nothing has run yet.
-  ControlPlane(int directors, int edges, int servers, std::uint32_t seed = 1);
+  // Starts them all. Nothing has run yet. Their numbers deal the nodes over zones "z0", "z1"...
+  ControlPlane(int directors, int edges, int servers, std::uint32_t seed = 1, int zones = 0);
 
   void start(const NodeName& name, const Address& address = {});
   void kill(const NodeName& name);
@@ -82,6 +83,7 @@ class ControlPlane {
   std::map<NodeName, std::string> disks;
 
  private:
+  std::vector<ZoneName> zones_;
   std::vector<Address> directors_;
   std::map<NodeName, Node> nodes_;
   std::uint32_t next_seed_ = 0;

@@ -623,6 +623,23 @@ TEST_F(AdmittingOnAStatedLink, AFasterStreamNeedsRoomEvenIfItIsOwed) {
   EXPECT_LT(edge->stats().link_load, 1.1);
 }
 
+TEST_F(AdmittingOnAStatedLink, VictimsTakeAZonesReserveAndLeaveNewcomersTheirRoom) {
+  directory.for_zones.share = 0.5;
+  fill(7);
+  EXPECT_NEAR(edge->stats().link_load, 0.5, 0.02);
+  for (std::size_t i = 0; i < 5; ++i) playing[i]->close();
+  for (Frame i = 0; i < 15; ++i) {
+    const StudentId student = "victim-" + std::to_string(i);
+    connect(recovery(70'000 + i * 1000, pass_at(70'000 + i * 1000, student)), student);
+  }
+  world.run_for(2s);
+  ASSERT_GT(edge->stats().link_load, 0.6);
+  const std::uint64_t before = edge->stats().admitted;
+  for (Frame i = 0; i < 15; ++i) play(500 + i * 1000);
+  world.run_for(1s);
+  EXPECT_NEAR(static_cast<double>(edge->stats().admitted - before), 5, 2);
+}
+
 class SpeedingUpTogether : public AdmittingOnAStatedLink {
  protected:
   void expect_the_reserve_to_stay(Duration patience) {

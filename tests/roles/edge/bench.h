@@ -95,6 +95,7 @@ struct FakeDirectory : EdgeDirectory {
   }
   double reserve_nodes() const override { return reserve; }
   double newcomer_level() const override { return level; }
+  ZoneLevel zone_level() const override { return for_zones; }
   bool knows_clock() const override { return has_heard_director; }
   bool others_have_room() const override { return room_elsewhere; }
   std::size_t crowded_from() const override { return crowd; }
@@ -104,6 +105,7 @@ struct FakeDirectory : EdgeDirectory {
   bool has_heard_director = true;
   double reserve = 1;
   double level = 1;
+  ZoneLevel for_zones;
   std::vector<StreamServerEntry> servers;
   bool others_save = false;
   std::optional<Address> drain_to;

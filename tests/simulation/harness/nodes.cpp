@@ -48,6 +48,7 @@ StreamProcess::StreamProcess(Setting& setting, Host& host, const MemberConfig& c
   host.add_actor(relay);
   host.add_actor(member);
   server.pass_on([this](Time now) { return member.known_clock(now); });
+  server.keep_zone_reserve(member);
   host.add_actor(server);
 }
 

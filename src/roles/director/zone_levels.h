@@ -1,0 +1,12 @@
+#pragma once
+
+#include "roles/director/roster.h"
+
+namespace convoy {
+
+// Sets the `zone_level` of each node of the role, so that together they admit what they were built
+// to carry without their largest zone. A node that is away spends that reserve, so the zones that
+// outlive another do not cover a second. Returns whether any of it is left.
+bool review_zone_levels(Time now, std::map<NodeName, Roster::Entry>& entries, NodeRole role);
+
+}  // namespace convoy
