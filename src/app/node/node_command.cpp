@@ -33,6 +33,9 @@ NodeConfig resolve(const Config& config, const std::string& name, const NodeConf
   if (is_wildcard(with_defaults(node).advertise)) {
     throw std::runtime_error("others cannot dial a wildcard address: give --advertise HOST:PORT");
   }
+  if (const std::string problem = check_zone(config, node); !problem.empty()) {
+    throw std::runtime_error(fmt::format("{} {}", name, problem));
+  }
   return node;
 }
 

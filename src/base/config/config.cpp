@@ -130,6 +130,7 @@ void for_each_node_setting(auto& node, auto&& setting) {
 void for_each_zone_setting(auto& zone, auto&& setting) {
   setting("networks", zone.networks, check_network_block);
   setting("proxy_url", zone.proxy_url, check_proxy_url);
+  setting("etcd", zone.etcd, check_address);
 }
 
 // Turns TOML values into settings.
@@ -301,6 +302,23 @@ std::string add_networks(const Config& config, NetworkBlocks& networks) {
   return {};
 }
 
+std::string check_zone_tables(const Config& config) {
+  for (const auto& [name, node] : config.nodes) {
+    // One that has no zone here may yet be given --zone.
+    const std::string problem = node.zone.empty() ? "" : check_zone(config, node);
+    if (!problem.empty()) return fmt::format("{} {}", name, problem);
+  }
+  std::set<Address> unplaced(config.cluster.etcd.begin(), config.cluster.etcd.end());
+  for (const auto& [name, zone] : config.zones) {
+    for (const Address& member : zone.etcd) {
+      if (unplaced.erase(member) != 0) continue;
+      return fmt::format("zones.{}.etcd names {}, which must be in cluster.etcd, and in one zone",
+                         name, member);
+    }
+  }
+  return {};
+}
+
 std::string check_ways_into_zones(const Config& config) {
   const auto path_in = [&config](const std::string& zone) {
     const Address front = proxy_address(config, zone);
@@ -344,7 +362,7 @@ std::string check_consistency(const Config& config) {
       return "each of store.shards needs five or three different addresses";
     }
   }
-  return {};
+  return check_zone_tables(config);
 }
 
 // Turns settings into TOML values, leaving out those that are empty.
@@ -426,6 +444,13 @@ std::vector<std::string> nodes_with_role(const Config& config, std::string_view 
   return names;
 }
 
+std::vector<std::string> etcd_zones(const Config& config) {
+  std::vector<std::string> zones;
+  for (const auto& [name, zone] : config.zones) zones.insert(zones.end(), zone.etcd.size(), name);
+  zones.resize(config.cluster.etcd.size());
+  return zones;
+}
+
 fs::path find_config() {
   if (const char* named = std::getenv("CONVOY_CONFIG")) return named;
   for (const fs::path folder : {kLocalFolder, "/etc/convoy"}) {
@@ -493,6 +518,22 @@ std::string check_address(const std::string& address) {
   std::smatch parts;
   const int port = std::regex_match(address, parts, shape) ? std::stoi(parts[1]) : 0;
   return port >= 1 && port <= 65'535 ? "" : "must be HOST:PORT, with a port from 1 to 65535";
+}
+
+std::string check_zone(const Config& config, const NodeConfig& node) {
+  if (!node.zone.empty()) {
+    if (config.zones.empty() || config.zones.contains(node.zone)) return {};
+    std::vector<std::string> known;
+    known.reserve(config.zones.size());
+    for (const auto& [name, zone] : config.zones) known.push_back(name);
+    return fmt::format("is in zone {0}, but the zones are {1}: mend the name, or add [zones.{0}]",
+                       node.zone, fmt::join(known, ", "));
+  }
+  const bool zoned =
+      !config.zones.empty() || std::ranges::any_of(config.nodes, [](const auto& named) {
+        return !named.second.zone.empty();
+      });
+  return zoned && node.role != "studio" ? "needs `zone` or --zone, as the config names zones" : "";
 }
 
 std::string check_node_name(const std::string& name) {

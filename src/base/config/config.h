@@ -27,10 +27,11 @@ struct NodeConfig {
   bool operator==(const NodeConfig&) const = default;
 };
 
-// What a zone has beyond its nodes. A zone needs no such table.
+// What a zone has beyond its nodes. Either every zone has such a table, or none.
 struct ZoneConfig {
   std::vector<std::string> networks;  // Students at these addresses use its edges.
   std::string proxy_url;              // Takes the place of proxy.url for its edges.
+  std::vector<Address> etcd;          // Those of cluster.etcd that stand in it.
   bool operator==(const ZoneConfig&) const = default;
 };
 
@@ -134,6 +135,9 @@ NetworkBlocks zone_networks(const Config& config);
 // The names of the nodes that the file lists with this role.
 std::vector<std::string> nodes_with_role(const Config& config, std::string_view role);
 
+// The zone of each member of etcd, or an empty name where none is stated.
+std::vector<std::string> etcd_zones(const Config& config);
+
 // The folder in which `convoy up` keeps its cluster, and the name of a config file in a folder.
 inline constexpr const char* kLocalFolder = ".convoy";
 inline constexpr const char* kConfigFileName = "convoy.toml";
@@ -159,5 +163,7 @@ bool is_wildcard(const Address& address);
 // Each returns what is wrong with the value, or an empty string.
 std::string check_address(const std::string& address);
 std::string check_node_name(const std::string& name);
+// Of a node that is about to start, with its flags applied.
+std::string check_zone(const Config& config, const NodeConfig& node);
 
 }  // namespace convoy

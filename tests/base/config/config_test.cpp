@@ -95,6 +95,25 @@ TEST_F(ConfigTest, ZonesAreWrittenAsTheyWereRead) {
   expect_refused("[zones.north]\nnetwork = []", ":2: `network` is not a known setting");
 }
 
+TEST_F(ConfigTest, AMisspeltOrMissingZoneIsRefused) {
+  const std::string node = "[nodes.a]\nrole = 'edge'\nzone = 'north'\n";
+  expect_refused(node + "[zones.nort]\n[zones.south]",
+                 "a is in zone north, but the zones are nort, south");
+  EXPECT_THAT(check_zone(load(node + "[zones.north]"), {.role = "edge", .zone = "North"}),
+              HasSubstr("add [zones.North]"));
+  EXPECT_EQ(check_zone(load(node), {.role = "edge", .zone = "south"}), "");
+  EXPECT_THAT(check_zone(load(node), {.role = "store"}), HasSubstr("needs `zone` or --zone"));
+  EXPECT_EQ(check_zone(load(node), {.role = "studio"}), "");
+  EXPECT_EQ(check_zone(load(""), {.role = "store"}), "");
+}
+
+TEST_F(ConfigTest, AMemberOfEtcdStandsInOneZoneAtMost) {
+  const std::string file = "[cluster]\netcd = ['a:1', 'b:1']\n[zones.north]\netcd = ['b:1']\n";
+  EXPECT_THAT(etcd_zones(load(file)), testing::UnorderedElementsAre("north", ""));
+  expect_refused(file + "[zones.south]\netcd = ['b:1']", "zones.south.etcd names b:1");
+  expect_refused(file + "[zones.south]\netcd = ['c:1']", "must be in cluster.etcd");
+}
+
 TEST_F(ConfigTest, VariablesOverrideTheFile) {
   setenv("CONVOY_STREAM_SLOTS", "250", 1);
   setenv("CONVOY_EDGE_POLICY", "odd-even", 1);
