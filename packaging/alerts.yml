@@ -123,6 +123,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has filled over 80% of its room for newcomers. Add edges."
+      - alert: ConvoyZoneLossNotCovered
+        expr: max by (lost_zone, short_of) (convoy_zone_shortfall) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Without zone {{ $labels.lost_zone }}, the cluster would be short of {{ $labels.short_of }}. `convoy status` says by how much."
+      - alert: ConvoyZonesNearlyFull
+        expr: max by (short_of) (convoy_zone_loss_load) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 80% of the room is in use, not counting the largest zone's in reserve. Add {{ $labels.short_of }}."
       - alert: ConvoyLectureDamaged
         expr: increase(convoy_failed_reads_total[10m]) > 0
         labels: {severity: ticket}

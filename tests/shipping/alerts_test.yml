@@ -104,3 +104,18 @@ tests:
       - expr: count(ALERTS{alertname="ConvoyBackupOld", alertstate="firing"})
         eval_time: 29h
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: A zone whose loss would not be survived is named, and a replica's restart is not
+    interval: 1m
+    input_series:
+      - {series: 'convoy_zone_shortfall{lost_zone="north", short_of="slots"}', values: 0x10 40x20}
+      - {series: 'convoy_zone_shortfall{lost_zone="south", short_of="store"}', values: 0x17 1x3 0x9}
+      - {series: 'convoy_zone_loss_load{lost_zone="north", short_of="edges"}', values: 0.85x30}
+      - {series: 'convoy_zone_loss_load{lost_zone="north", short_of="slots"}', values: 0.75x10 1.1x20}
+    promql_expr_test:
+      - expr: sum by (short_of) (ALERTS{alertname="ConvoyZonesNearlyFull", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{short_of="edges"}', value: 1}]
+      - expr: sum by (lost_zone, short_of) (ALERTS{alertname="ConvoyZoneLossNotCovered", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{lost_zone="north", short_of="slots"}', value: 1}]

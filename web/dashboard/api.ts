@@ -23,6 +23,7 @@ export interface Moment extends Counts {
 export interface ClusterNode {
   name: string;
   role: string;
+  zone?: string;
   address: string;
   state: string;
   obstacle: string;
@@ -40,6 +41,16 @@ export interface BusyLecture {
   edges: number;
 }
 
+/** What the cluster would be left with if it lost this zone now. */
+export interface Zone {
+  name: string;
+  nodes: number;
+  nodes_up: number;
+  loss: "survived" | "unknown" | "short";
+  /** A finding is empty if enough is left. */
+  needs: { of: string; needed: number; left: number; finding: string }[];
+}
+
 export interface Status {
   director: string;
   troubles: string[];
@@ -50,6 +61,7 @@ export interface Status {
   history_from: number;
   totals: Moment;
   lectures: BusyLecture[];
+  zones: Zone[];
   nodes: ClusterNode[];
 }
 

@@ -2,7 +2,7 @@ import { NotElected, Unauthorized, exchange, get } from "./api.js";
 import type { Moment, Sighting, Status } from "./api.js";
 import { Convergence } from "./convergence.js";
 import { element, find } from "./dom.js";
-import { showHistory, showLectures, showNodes, showPromises } from "./panels.js";
+import { showHistory, showLectures, showNodes, showPromises, showZones } from "./panels.js";
 import { indicators } from "./promises.js";
 
 const TOKEN_KEY = "convoy-admin-token";
@@ -65,6 +65,7 @@ async function refresh(token: string): Promise<void> {
   showHistory(moments, status.totals);
   showPromises(promises);
   showLectures(status.lectures, (chosen) => convergence.choose(chosen.lecture, chosen.speed));
+  showZones(status.zones);
   showNodes(status.nodes);
 
   convergence.follow(status.lectures);

@@ -1,4 +1,4 @@
-import type { BusyLecture, ClusterNode, Moment } from "./api.js";
+import type { BusyLecture, ClusterNode, Moment, Zone } from "./api.js";
 import { element, find } from "./dom.js";
 import { count, share } from "./format.js";
 import { Plot, countStep } from "./plot.js";
@@ -41,6 +41,21 @@ export function showPromises(indicators: Indicator[]): void {
   find("#promises").replaceChildren(...rows);
 }
 
+export function showZones(zones: Zone[]): void {
+  const styles = { survived: "fine", unknown: "unknown", short: "check" };
+  const rows = zones.map(({ name, nodes, nodes_up, loss, needs }) => {
+    const facts = needs.map(({ of, needed, left, finding }) => {
+      const isRoom = of === "edges" || of === "slots";
+      return finding || (isRoom ? `The other ${of} would be ${share(needed, left)} full.` : "");
+    });
+    const evidence = [...facts.filter(Boolean), `${nodes_up} of its ${nodes} nodes are up.`];
+    const cells = [element("span", styles[loss], loss), element("span", "", evidence.join(" "))];
+    return element("li", "", element("b", "", name), ...cells);
+  });
+  find("#zones").replaceChildren(...rows);
+  find("#zone-outlook").hidden = zones.length === 0;
+}
+
 /** Rows are kept and filled in, since one that is replaced loses a click or the keyboard's focus. */
 export function showLectures(lectures: BusyLecture[], choose: (chosen: BusyLecture) => void): void {
   const body = find<HTMLTableSectionElement>("#lectures");
@@ -80,7 +95,7 @@ function tile(node: ClusterNode): HTMLElement {
   ];
   const name = element("b", "", node.name);
   const made = element("div", `tile ${node.state}`, name, element("span", "", facts.join(" ")));
-  made.title = node.address;
+  made.title = node.zone ? `${node.address} in ${node.zone}` : node.address;
   if (loaded) made.style.setProperty("--load", share(node.used, node.capacity));
   return made;
 }

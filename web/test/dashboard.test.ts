@@ -67,6 +67,7 @@ function verdicts(history: Moment[], changes: Partial<Status> = {}): (string | u
   const status: Status = {
     ...{ director: "", troubles: [], unheard_edges: [], history_from: 0, lectures: [] },
     saving: true,
+    zones: [],
     totals: history.at(-1)!,
     nodes: [node("edge"), node("stream")],
     ...changes,

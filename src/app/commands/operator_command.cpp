@@ -33,6 +33,42 @@ std::string text(const json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
+void print_nodes(const json& nodes) {
+  const bool zoned =
+      std::ranges::any_of(nodes, [](const json& node) { return !node.value("zone", "").empty(); });
+  std::vector<std::vector<std::string>> rows{{"NODE", "ROLE", "STATE", "LOAD", "ADDRESS"}};
+  if (zoned) rows.back().emplace_back("ZONE");
+  for (const json& node : nodes) {
+    const bool loaded = node.at("capacity") > 0 && node.at("state") != "down";
+    rows.push_back({node.at("name"), node.at("role"), node.at("state"),
+                    loaded ? text(node.at("used")) + "/" + text(node.at("capacity")) : "-",
+                    node.at("address")});
+    if (zoned) rows.back().push_back(node.value("zone", ""));
+  }
+  print_table(rows);
+}
+
+void print_zones(const json& zones) {
+  if (zones.empty()) return;
+  const auto load = [](const json& need) {
+    return text(need.at("needed")) + "/" + text(need.at("left"));
+  };
+  std::vector<std::vector<std::string>> rows{
+      {"ZONE", "UP", "IF LOST", "VIEWERS/ROOM LEFT", "SLOTS/ROOM LEFT"}};
+  std::string findings;
+  for (const json& zone : zones) {
+    const json& needs = zone.at("needs");
+    rows.push_back({text(zone.at("name")), text(zone.at("nodes_up")) + "/" + text(zone.at("nodes")),
+                    text(zone.at("loss")), load(needs.at(0)), load(needs.at(1))});
+    for (const json& need : needs) {
+      if (const std::string finding = text(need.at("finding")); !finding.empty())
+        findings += fmt::format("WITHOUT {}  {}\n", text(zone.at("name")), finding);
+    }
+  }
+  print_table(rows);
+  fmt::print("{}\n", findings);
+}
+
 void print_status(const json& status) {
   const json& totals = status.at("totals");
   for (const json& trouble : status.at("troubles")) fmt::print("TROUBLE  {}\n", text(trouble));
@@ -41,14 +77,8 @@ void print_status(const json& status) {
   fmt::print("{} viewers connected, {} receiving, on {} streams\n\n", text(totals.at("viewers")),
              text(totals.at("receiving")), text(totals.at("streams")));
 
-  std::vector<std::vector<std::string>> nodes{{"NODE", "ROLE", "STATE", "LOAD", "ADDRESS"}};
-  for (const json& node : status.at("nodes")) {
-    const bool loaded = node.at("capacity") > 0 && node.at("state") != "down";
-    nodes.push_back({node.at("name"), node.at("role"), node.at("state"),
-                     loaded ? text(node.at("used")) + "/" + text(node.at("capacity")) : "-",
-                     node.at("address")});
-  }
-  print_table(nodes);
+  print_zones(status.value("zones", json::array()));
+  print_nodes(status.at("nodes"));
 
   std::vector<std::vector<std::string>> lectures{
       {"LECTURE", "SPEED", "RECEIVING", "STREAMS", "EDGES"}};

@@ -14,6 +14,25 @@ std::vector<Address> etcd_endpoints(const Config& config) {
   return config.cluster.etcd;
 }
 
+void measure_zones(Readings& out, const std::vector<ZoneOutlook>& outlooks) {
+  if (outlooks.empty()) return;
+  Readings::Table shortfalls;
+  Readings::Table loads;
+  for (const ZoneOutlook& outlook : outlooks) {
+    for (const ZoneOutlook::Need& need : outlook.needs) {
+      if (need.verdict() == ZoneOutlook::Verdict::kUnknown) continue;
+      shortfalls[outlook.zone][std::string(need.of)] +=
+          std::max(need.needed - need.left - need.perhaps, 0.0);
+      if ((need.of == "edges" || need.of == "slots") && need.left > 0)
+        loads[outlook.zone][std::string(need.of)] = need.needed / need.left;
+    }
+  }
+  out.gauges("zone_shortfall", "lost_zone", "short_of", shortfalls,
+             "What would be missing without a zone. Absent where that is unknown");
+  out.gauges("zone_loss_load", "lost_zone", "short_of", loads,
+             "The share of the other zones' room that would be taken without a zone");
+}
+
 class DirectorService final : public Service {
  public:
   explicit DirectorService(const Context& context)
@@ -21,7 +40,8 @@ class DirectorService final : public Service {
             context.loop, etcd_endpoints(context.config),
             auth::read_cluster_secret(auth::KeyFolder{context.config.keys.folder}.cluster_secret()),
             make_etcd_tls(context.config.etcd)),
-        director_(context.loop, etcd_, context.membership(NodeRole::kDirector)) {
+        director_(context.loop, etcd_, context.membership(NodeRole::kDirector),
+                  etcd_zones(context.config)) {
     context.loop.listen_nodes(context.addresses.listen, director_);
     context.loop.add(director_);
     context.loop.add(last_backup_);
@@ -49,6 +69,7 @@ class DirectorService final : public Service {
     out.gauge("placed_groups", map.placements.size(), "Busy merge groups that the map places");
     out.gauge("last_backup_timestamp_seconds", last_backup_.unix_seconds(),
               "When the positions were last backed up, or 0");
+    measure_zones(out, director_.outlooks(net::EventLoop::now()));
   }
 
   std::optional<net::HttpResponse> serve_public(const net::HttpRequest& request) override {

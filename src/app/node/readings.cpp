@@ -33,10 +33,14 @@ std::string Readings::to_metrics(const std::string& role, const std::string& nod
          .help = reading.help,
          .type = reading.is_counter ? MetricType::Counter : MetricType::Gauge});
     // A plain number has one item, itself.
-    for (const auto& [key, value] : reading.value.items()) {
-      prometheus::ClientMetric& metric = add_metric();
-      if (reading.label != nullptr) metric.label.push_back({reading.label, key});
-      metric.counter.value = metric.gauge.value = value.get<double>();
+    for (const auto& [key, row] : reading.value.items()) {
+      for (const auto& [inner_key, value] : row.items()) {
+        prometheus::ClientMetric& metric = add_metric();
+        if (reading.label != nullptr) metric.label.push_back({reading.label, key});
+        if (reading.inner_label != nullptr)
+          metric.label.push_back({reading.inner_label, inner_key});
+        metric.counter.value = metric.gauge.value = value.get<double>();
+      }
     }
   }
   for (const auto& [name, help, values] : histograms_) {

@@ -24,6 +24,12 @@ class Readings {
                 const std::map<std::string_view, std::uint64_t>& values, const char* help) {
     readings_.push_back({name, help, true, values, label});
   }
+  // One gauge for each pair of values of two labels.
+  using Table = std::map<std::string, std::map<std::string, double>>;
+  void gauges(const char* name, const char* label, const char* inner_label, const Table& values,
+              const char* help) {
+    readings_.push_back({name, help, false, values, label, inner_label});
+  }
   void histogram(const char* name, const LatencyHistogram& values, const char* help) {
     histograms_.push_back({name, help, values});
   }
@@ -38,7 +44,8 @@ class Readings {
     const char* help;
     bool is_counter;
     nlohmann::json value;
-    const char* label = nullptr;  // If set, `value` is an object.
+    const char* label = nullptr;        // If set, `value` is an object,
+    const char* inner_label = nullptr;  // and so are its values.
   };
   struct Histogram {
     const char* name;

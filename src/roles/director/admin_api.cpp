@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "roles/director/leader.h"
@@ -31,6 +32,7 @@ bool consume(std::string_view& text, std::string_view prefix) {
 json describe_node(const Health& health, Time now, const Roster::Entry& entry) {
   return {{"name", entry.info.name},
           {"role", role_name(entry.info.role)},
+          {"zone", entry.info.zone},
           {"address", entry.info.address},
           {"admin_address", entry.info.admin_address},
           {"state", health.state_of(now, entry)},
@@ -83,6 +85,25 @@ json describe_busiest_groups(const Leader& leader, Time now) {
   return groups;
 }
 
+json describe_zones(const std::vector<ZoneOutlook>& outlooks) {
+  json zones = json::array();
+  for (const ZoneOutlook& outlook : outlooks) {
+    json needs = json::array();
+    for (const ZoneOutlook::Need& need : outlook.needs) {
+      needs.push_back({{"of", need.of},
+                       {"needed", std::llround(need.needed)},
+                       {"left", std::llround(need.left)},
+                       {"finding", need.finding()}});
+    }
+    zones.push_back({{"name", outlook.zone},
+                     {"nodes", outlook.nodes},
+                     {"nodes_up", outlook.nodes_up},
+                     {"loss", name_of(outlook.verdict())},
+                     {"needs", std::move(needs)}});
+  }
+  return zones;
+}
+
 json describe_cluster(const Director& director, Leader& leader, Time now) {
   json nodes = json::array();
   for (const auto& [name, entry] : leader.roster().entries()) {
@@ -103,6 +124,7 @@ json describe_cluster(const Director& director, Leader& leader, Time now) {
           {"totals", describe_moment(moments.empty() ? Monitor::Moment{.clock = leader.clock(now)}
                                                      : moments.back())},
           {"lectures", describe_busiest_groups(leader, now)},
+          {"zones", describe_zones(director.outlooks(now))},
           {"nodes", std::move(nodes)}};
 }
 

@@ -14,10 +14,12 @@ constexpr Duration kTickInterval = 100ms;
 
 }  // namespace
 
-Director::Director(Network& network, Etcd& etcd, const MemberConfig& config)
+Director::Director(Network& network, Etcd& etcd, const MemberConfig& config,
+                   std::vector<ZoneName> etcd_zones)
     : network_(network),
       name_(config.self.name),
       reserve_nodes_(config.reserve_nodes),
+      etcd_zones_(std::move(etcd_zones)),
       member_(network, config),
       election_(etcd, name_ + " at " + config.self.address),
       record_(etcd),
@@ -27,6 +29,11 @@ Director::~Director() = default;
 
 Leader* Director::leader() {
   return leader_ && leader_->has_taken_over() ? leader_.get() : nullptr;
+}
+
+std::vector<ZoneOutlook> Director::outlooks(Time now) const {
+  if (!leader_ || !leader_->has_taken_over()) return {};
+  return zone_outlooks(now, leader_->roster(), leader_->health(), etcd_zones_, etcd_answers());
 }
 
 bool Director::keeps_order(const Roster::Entry& node) const {

@@ -8,6 +8,7 @@
 #include "roles/director/election.h"
 #include "roles/director/member_record.h"
 #include "roles/director/rival_watch.h"
+#include "roles/director/zone_outlook.h"
 
 namespace convoy {
 
@@ -17,7 +18,8 @@ class Leader;
 // Give it the node links accepted on config.self.address. It must outlive etcd's pending replies.
 class Director : public Actor, public LinkHandler {
  public:
-  Director(Network& network, Etcd& etcd, const MemberConfig& config);
+  Director(Network& network, Etcd& etcd, const MemberConfig& config,
+           std::vector<ZoneName> etcd_zones = {});
   ~Director() override;
 
   // Null unless this director is elected and has taken over.
@@ -25,6 +27,8 @@ class Director : public Actor, public LinkHandler {
   const Member& member() const { return member_; }
   void announce_leaving() { member_.drain_self(); }
   bool etcd_answers() const { return election_.etcd_answers(); }
+  // Empty unless it leads.
+  std::vector<ZoneOutlook> outlooks(Time now) const;
   // Whether the next director would learn the node's latest order: from etcd, or while that is
   // away, from the node.
   bool keeps_order(const Roster::Entry& node) const;
@@ -42,6 +46,7 @@ class Director : public Actor, public LinkHandler {
   Network& network_;
   NodeName name_;
   double reserve_nodes_;
+  std::vector<ZoneName> etcd_zones_;
   Member member_;
   Election election_;
   MemberRecord record_;

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kReportLifetime = 5 * control::kBeatInterval;
 constexpr std::uint32_t kMostShards = 1000;
 constexpr std::uint32_t kShardBits = 64;
-constexpr std::uint32_t kFewestVoters = 3;
 
 }  // namespace
 
@@ -65,23 +64,32 @@ std::vector<NodeName> Health::unheard_edges(Time now) const {
   return names;
 }
 
-void Health::add_shard_troubles(Time now, std::vector<std::string>& troubles) const {
-  std::uint32_t shards = 0;
-  std::map<std::uint32_t, std::uint32_t> serving;
-  std::map<std::uint32_t, std::uint32_t> voters;
-  std::optional<std::uint64_t> reached;  // By any edge. Absent if none reports.
+std::vector<Health::Shard> Health::shards(Time now) const {
+  std::vector<Shard> shards;
   for (const auto& [name, node] : roster_.entries()) {
     const Condition* condition = condition_of(now, node);
     if (condition == nullptr) continue;
-    shards = std::max(shards, std::min(condition->shards, kMostShards));
-    voters[condition->shard] = std::max(voters[condition->shard], condition->voters);
-    if (serves(now, node)) ++serving[condition->shard];
-    if (node.info.role == NodeRole::kEdge) reached = reached.value_or(0) | node.shards_reached;
+    shards.resize(std::max<std::size_t>(shards.size(), std::min(condition->shards, kMostShards)));
+    if (condition->shard == 0 || condition->shard > shards.size()) continue;
+    Shard& shard = shards[condition->shard - 1];
+    shard.quorum = std::max(shard.quorum, condition->voters / 2 + 1);
+    if (serves(now, node)) shard.serving.push_back(&node);
   }
-  if (shards == 0)
+  return shards;
+}
+
+void Health::add_shard_troubles(Time now, std::vector<std::string>& troubles) const {
+  std::optional<std::uint64_t> reached;  // By any edge. Absent if none reports.
+  for (const auto& [name, node] : roster_.entries()) {
+    if (node.info.role == NodeRole::kEdge && condition_of(now, node) != nullptr)
+      reached = reached.value_or(0) | node.shards_reached;
+  }
+  const std::vector<Shard> all = shards(now);
+  if (all.empty())
     troubles.emplace_back("No store replica reports a shard: places may be unsaved.");
-  for (std::uint32_t shard = 1; shard <= shards; ++shard) {
-    if (serving[shard] > std::max(voters[shard], kFewestVoters) / 2) {
+  for (std::uint32_t shard = 1; shard <= all.size(); ++shard) {
+    const std::size_t serving = all[shard - 1].serving.size();
+    if (serving >= all[shard - 1].quorum) {
       if (reached && shard <= kShardBits && (*reached >> (shard - 1) & 1) == 0) {
         troubles.push_back(
             fmt::format("No edge reaches shard {}: its places are not being saved.", shard));
@@ -90,7 +98,7 @@ void Health::add_shard_troubles(Time now, std::vector<std::string>& troubles) co
     }
     troubles.push_back(fmt::format(
         "Shard {} has no quorum, with {} of its replicas serving: its places are not being saved.",
-        shard, serving[shard]));
+        shard, serving));
   }
 }
 

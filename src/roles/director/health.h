@@ -10,10 +10,18 @@ namespace convoy {
 // Tells operators what is wrong. Only a recent report counts in a node's favour.
 class Health {
  public:
+  struct Shard {
+    std::uint32_t quorum = 2;
+    std::vector<const Roster::Entry*> serving;
+  };
+
   explicit Health(const Roster& roster) : roster_(roster) {}
 
   void hear(Time now, const NodeName& name, Condition condition);
 
+  bool serves(Time now, const Roster::Entry& node) const;
+  // In their order. Empty if no replica reports one.
+  std::vector<Shard> shards(Time now) const;
   // down, silent, drained, draining, unready, full or up.
   std::string_view state_of(Time now, const Roster::Entry& node) const;
   // Why the node does not serve, in its own words. Empty if it does, or does not report.
@@ -36,7 +44,6 @@ class Health {
   // Null unless the node reports.
   const Condition* condition_of(Time now, const Roster::Entry& node) const;
   bool is_missing(Time now, const Roster::Entry& node) const;
-  bool serves(Time now, const Roster::Entry& node) const;
   void add_shard_troubles(Time now, std::vector<std::string>& troubles) const;
 
   const Roster& roster_;

@@ -34,7 +34,7 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
     config.self.role = NodeRole::kDirector;
     config.remember = nullptr;
     node.etcd = std::make_unique<SimulatedEtcd::Client>(etcd, host);
-    node.director = std::make_unique<Director>(host, *node.etcd, config);
+    node.director = std::make_unique<Director>(host, *node.etcd, config, zones_);
     host.listen_for_nodes(*node.director);
     host.add_actor(*node.director);
     return;

@@ -131,6 +131,27 @@ test("counts start afresh under a new director", async () => {
   await page.close();
 });
 
+test("zones are shown only if there are some, each with what its loss would leave", async () => {
+  const page = await browser.newPage();
+  await signIn(page, "--monitor", "viewer");
+  await page.locator("main").waitFor();
+  assert(await page.getByText("If a zone were lost").isHidden());
+  const finding = "Stream slots: 500 needed, 400 left.";
+  const needs = [
+    { of: "edges", needed: 600, left: 1000, finding: "" },
+    { of: "slots", needed: 500, left: 400, finding },
+  ];
+  await page.route("**/v1/admin/status", async (route) => {
+    const json = (await (await route.fetch()).json()) as Status;
+    json.zones = [{ name: "north", nodes: 5, nodes_up: 4, loss: "short", needs }];
+    return route.fulfill({ json });
+  });
+  await page.locator("#zones .check", { hasText: "short" }).waitFor();
+  assert.match(await page.locator("#zones").innerText(), /60(\.0)?% full\. Stream slots: 500/);
+  await page.unrouteAll({ behavior: "wait" });
+  await page.close();
+});
+
 test("a phone shows the lecture's streams, and then each failure at the top", async () => {
   const page = await browser.newPage({ viewport: { width: 360, height: 700 } });
   page.setDefaultTimeout(120_000);
