@@ -46,6 +46,7 @@ std::string reshape(Console& console, const LayoutChange& change) {
 LayoutAction add_layout_commands(CLI::App& app) {
   struct Options {
     bool json = false;
+    bool ignore_zones = false;
     Replacement replacement;
     Growth growth;
     std::vector<Address> shard;
@@ -74,9 +75,14 @@ LayoutAction add_layout_commands(CLI::App& app) {
       ->required()
       ->expected(kFewestReplicas, kMostReplicas)
       ->check(address);
+  for (CLI::App* command : {replace, grow, add}) {
+    command->add_flag("--ignore-zones", options->ignore_zones,
+                      "Go on although the shard would have no quorum without one zone");
+  }
   app.add_subcommand("accept-loss", "Let a shard that has lost most of its disks serve again");
 
   return [=](Console& console) {
+    console.session().ignores_zones = options->ignore_zones;
     return *status    ? console.run(show_status(console.session(), options->json))
            : *replace ? reshape(console, options->replacement)
            : *grow    ? reshape(console, options->growth)

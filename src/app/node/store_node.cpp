@@ -34,7 +34,8 @@ StoreNode::StoreNode(net::EventLoop& loop, const StoreNodeOptions& options)
                                      ReplicaSettings{.self = options.advertise,
                                                      .first_layout = first_layout(options.shards),
                                                      .retention = {options.retention_days, today},
-                                                     .clock = epoch_now})) {
+                                                     .clock = epoch_now,
+                                                     .zone = options.zone})) {
   loop.listen_nodes(options.listen, parts_->replica);
   loop.add(parts_->replica);
 }

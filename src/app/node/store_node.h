@@ -15,6 +15,7 @@ struct StoreNodeOptions {
   std::filesystem::path data;  // Made if it is missing.
   std::vector<std::vector<Address>> shards;
   std::uint16_t retention_days = 0;  // 0 keeps positions for ever.
+  std::string zone;
 };
 
 // A replica on RocksDB. It listens and adds itself to the loop, which must outlive it and must not

@@ -7,8 +7,12 @@ namespace {
 store::StoreNodeOptions options_from(const Context& context) {
   const NodeConfig& node = context.addresses;
   if (node.data.empty()) throw std::runtime_error("a store replica needs a folder: give --data");
-  return {node.listen, node.advertise, node.data, context.config.store.shards,
-          static_cast<std::uint16_t>(context.config.store.retention_days.value_or(0))};
+  return {node.listen,
+          node.advertise,
+          node.data,
+          context.config.store.shards,
+          static_cast<std::uint16_t>(context.config.store.retention_days.value_or(0)),
+          node.zone};
 }
 
 class StoreService final : public Service {

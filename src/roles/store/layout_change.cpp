@@ -5,6 +5,7 @@
 #include "base/core/random.h"
 #include "roles/store/bulk.h"
 #include "roles/store/layout_vote.h"
+#include "roles/store/zone_spread.h"
 
 namespace convoy::store {
 namespace {
@@ -33,6 +34,13 @@ Task<bool> propose(Session& session, LayoutVote& vote, Layout wanted) {
   co_return true;
 }
 
+// A store that stands in one zone is meant to.
+void refuse_if_unspread(const Planner& run, const Layout& next) {
+  const std::string flaw = check_spread(run.layout, next, run.replies);
+  if (flaw.empty() || count_zones(next, run.replies) < 2) return;
+  throw std::runtime_error(flaw + ": name a node in another zone, or pass --ignore-zones");
+}
+
 }  // namespace
 
 Session::Command change_layout(Session& session, LayoutChange change, std::uint32_t seed) {
@@ -56,6 +64,7 @@ Session::Command change_layout(Session& session, LayoutChange change, std::uint3
     if (run.begun) std::erase(others, replacement->leaving);
     if (step.kind == kDone) co_return step.text;
     if (step.kind == kRefuse) throw std::runtime_error(step.text);
+    if (step.kind == kPropose && !session.ignores_zones) refuse_if_unspread(run, step.next);
     const bool first_time = steps_seen.insert(step.text).second;
     if (first_time) session.note_progress(session.now);
     // A vote that fails says why.

@@ -32,6 +32,7 @@ class Reach {
   // second, so what others are told goes by the asking.
   Time asked(std::size_t shard) const { return shards_[shard].asked; }
   Time completed(std::size_t shard) const { return shards_[shard].completed; }
+  Duration usual_wait(std::size_t shard) const { return shards_[shard].usual_wait; }
 
  private:
   struct Standing {

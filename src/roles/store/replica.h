@@ -23,6 +23,7 @@ struct ReplicaSettings {
   // How often a serving replica checks its files, and compares them with one peer's.
   Duration scrub_period = 1h;
   std::function<std::uint64_t()> clock = [] { return 0; };  // As an epoch.
+  std::string zone;
 };
 
 // One store node. It cannot know that its disk is old, so after every start or disk error it takes

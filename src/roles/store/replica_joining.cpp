@@ -2,6 +2,7 @@
 
 #include "roles/store/layout_plans.h"
 #include "roles/store/replica.h"
+#include "roles/store/zone_spread.h"
 
 namespace convoy::store {
 namespace {
@@ -47,7 +48,7 @@ Task<> Replica::seek_layout(Time now) {
   if (next_complaint_ == kNever) next_complaint_ = now + kComplaintPeriod;
   std::vector<Address> missing = others_in_config(settings_);
   const bool founder = settings_.first_layout.at({}).address == settings_.self;
-  const Caller::Replies replies = co_await caller_.ask_all(now, missing, pb::Request());
+  Caller::Replies replies = co_await caller_.ask_all(now, missing, pb::Request());
   if (!keeper_.is_new()) co_return;
   std::erase_if(missing, [&](const Address& address) {
     const auto reply = replies.find(address);
@@ -55,13 +56,20 @@ Task<> Replica::seek_layout(Time now) {
            reply->second.status().configured_shards() == settings_.first_layout.store;
   });
   rounds_all_new_ = missing.empty() && !offers_.heard_of_any() ? rounds_all_new_ + 1 : 0;
-  if (founder && rounds_all_new_ > kRoundsBeforeFounding) {
+  replies[settings_.self].mutable_status()->set_zone(settings_.zone);
+  // In fewer zones, no layout could do better.
+  const std::string flaw = count_zones(settings_.first_layout, replies) >= 3
+                               ? check_spread({}, settings_.first_layout, replies)
+                               : "";
+  if (founder && flaw.empty() && rounds_all_new_ > kRoundsBeforeFounding) {
     Layout founded = settings_.first_layout;
     founded.store = random_();
     keeper_.adopt(founded);
   }
-  if (missing.empty() || now < next_complaint_) co_return;
+  if ((missing.empty() && flaw.empty()) || now < next_complaint_) co_return;
   next_complaint_ = now + kComplaintPeriod;
+  if (missing.empty())
+    co_return spdlog::error("store: not founded, as {}: mend store.shards", flaw);
   spdlog::warn("store: no layout yet; waiting for these to run with the same store.shards: {}",
                fmt::join(missing, ", "));
 }

@@ -190,6 +190,7 @@ void Replica::report_status(const Ticket& ticket) {
   pb::Status& status = *reply.mutable_status();
   status.set_phase(static_cast<pb::Phase>(reported_phase()));
   status.set_clock(settings_.clock());
+  status.set_zone(settings_.zone);
   if (keeper_.is_new() && !offers_.heard_of_any()) {
     status.set_configured_shards(settings_.first_layout.store);
   }

@@ -61,7 +61,8 @@ class Session final : public PositionStore, public Actor {
 
   Time poll(Time at) override;
 
-  Time now;  // Of the latest poll, or answer to a task.
+  Time now;                    // Of the latest poll, or answer to a task.
+  bool ignores_zones = false;  // The operator's word that a shard may depend on one zone.
 
  private:
   std::vector<Address> seeds_;

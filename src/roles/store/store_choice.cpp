@@ -1,14 +1,9 @@
 #include "roles/store/store_choice.h"
 
 #include "roles/store/quorum.h"
+#include "roles/store/reach.h"
 
 namespace convoy::store {
-namespace {
-
-// A start must not wait long for nodes that are gone for good.
-constexpr Duration kTimeForWitnesses = 200ms;
-
-}  // namespace
 
 void StoreChoice::hear(Time now, const Layout& layout) {
   if (!layout.known()) return;
@@ -34,9 +29,11 @@ const Layout* StoreChoice::choose(Time now, const std::vector<Address>& witnesse
   }
   if (best == nullptr || tied) return nullptr;
   const auto has_tried = [this](const Address& witness) { return caller_.seen(witness).tried; };
+  // Nodes that are gone for good must not hold up a start, but a distant one needs four round
+  // trips.
   const bool settled = 2 * best_rank.second > witnesses.size() ||
                        std::ranges::all_of(witnesses, has_tried) ||
-                       now >= first_heard_ + kTimeForWitnesses;
+                       now >= first_heard_ + Reach::kRollPeriod;
   return settled ? best : nullptr;
 }
 

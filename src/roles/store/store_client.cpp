@@ -263,7 +263,9 @@ void StoreClient::ask(Time now, Batch& batch) {
 void StoreClient::insist(Time now, const Batch& batch) {
   for (const ShardVotes& voted : batch.shards) {
     const Shard& shard = layout_.shards[voted.shard];
-    if (reaches(now, voted.shard) && now - batch.started < kLongWait) continue;
+    if (reaches(now, voted.shard) &&
+        now - batch.started < kLongWait + reach_.usual_wait(voted.shard))
+      continue;
     for (const Member& member : shard) caller_.insist(now, member.address);
   }
 }

@@ -30,7 +30,8 @@ void SimulatedStoreNode::start() {
                                   .pull = {.page_bytes = 256, .entries_per_bucket = 2},
                                   .retention = {retention_days, [this] { return today; }},
                                   .scrub_period = 30s,
-                                  .clock = [this] { return clock; }};
+                                  .clock = [this] { return clock; },
+                                  .zone = zone};
   replica_ = std::make_unique<store::Replica>(host_, disk_, std::move(settings),
                                               random_below(world_.random(), ~0ULL));
   host_.listen_for_nodes(*replica_);

@@ -34,6 +34,7 @@ class SimulatedStoreNode {
   Day today = 0;
   std::uint64_t clock = 0;  // As an epoch. It stands still.
   Day retention_days = 0;   // From the next start.
+  std::string zone;         // Likewise.
 
  private:
   World& world_;
