@@ -40,6 +40,22 @@ void add_watched(control::Report& report, const std::vector<LectureId>& lectures
   }
 }
 
+// Most changes only mark edges as more or less loaded.
+bool changes_membership(const MapDelta& delta, const ClusterMap& map) {
+  const auto unmarked = [](NodeInfo node) {
+    node.drain_passes = false;
+    node.forget_passing_marks();
+    return node;
+  };
+  return std::ranges::any_of(delta.nodes, [&](const auto& change) {
+    const std::optional<NodeInfo>& node = change.second;
+    const auto before = map.nodes.find(change.first);
+    return !node || before == map.nodes.end() ||
+           node->drain_passes != before->second.drain_passes ||
+           unmarked(*node) != unmarked(before->second);
+  });
+}
+
 std::optional<Address> address_of(const NodeInfo* edge) {
   return edge != nullptr ? std::optional(edge->address) : std::nullopt;
 }
@@ -208,6 +224,10 @@ Time Member::recall_map(Time now) {
 // Nodes that have just left are kept, as the whole cluster may be stopping.
 void Member::remember(Time now) {
   if (!config_.remember) return;
+  const bool ordered = config_.memory.order_version != order_version_ ||
+                       config_.memory.drain_ordered != drain_ordered();
+  if (now < memory_due_ && !ordered) return;
+  memory_due_ = kNever;
   MemberMemory memory = MemberMemory::of(router_.map(), drain_ordered(), order_version_);
   memory.editions = editions_.known();
   const bool has_servers = std::ranges::any_of(
@@ -217,8 +237,10 @@ void Member::remember(Time now) {
     if (memory.map.nodes.contains(name)) continue;
     const Time since = has_servers && before.contains(name) ? before.at(name) : now;
     if (now - since >= kForgetNodeAfter) continue;
-    missed_since_[name] = since;
     memory.map.nodes[name] = node;
+    if (!has_servers) continue;
+    missed_since_[name] = since;
+    memory_due_ = std::min(memory_due_, since + kForgetNodeAfter);
   }
   if (memory != config_.memory) config_.remember(config_.memory = std::move(memory));
 }
@@ -342,6 +364,7 @@ void Member::on_close(Time now, LinkId link) {
 
 bool Member::follow(Time now, const control::ToMember& message) {
   if (!message.rejection().empty()) return false;
+  if (message.has_editions() || message.has_map()) memory_due_ = now;
   if (editions_.hear(message)) {
     control::ToDirector answer;
     send(answer);
@@ -362,7 +385,9 @@ bool Member::follow(Time now, const control::ToMember& message) {
   if (message.has_delta()) {
     const auto delta = control::decode(message.delta(), router_.map());
     if (!delta) return false;
+    const bool new_members = changes_membership(*delta, router_.map());
     router_.apply(*delta);
+    if (new_members) memory_due_ = now;
     if (!delta->nodes.empty()) choose_stream_servers();
     ++revision_;
   }

@@ -168,6 +168,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   std::size_t chosen_ = 0;   // who has this index.
   std::uint64_t beats_ = 0;
   Time first_poll_ = kNever;
+  Time memory_due_{};  // When it may next differ from what is remembered.
   Time last_heard_{};
   Time next_beat_{};
   std::uint64_t shards_reached_ = 0;
