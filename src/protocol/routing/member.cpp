@@ -387,8 +387,10 @@ bool Member::follow(Time now, const control::ToMember& message) {
     if (!delta) return false;
     const bool new_members = changes_membership(*delta, router_.map());
     router_.apply(*delta);
-    if (new_members) memory_due_ = now;
-    if (!delta->nodes.empty()) choose_stream_servers();
+    if (new_members) {
+      memory_due_ = now;
+      choose_stream_servers();
+    }
     ++revision_;
   }
   if (message.has_standing()) take_standing(now, message.standing());
