@@ -192,10 +192,8 @@ void Roster::note_condition(Time now, const NodeName& name, const Condition& con
   Entry& entry = entries_.at(name);
   const bool ready = condition.obstacle.empty() || condition.obstacle == kDrainingObstacle;
   entry.has_lectures = condition.has_lectures == true;
-  entry.bare =
-      condition.has_lectures == false && std::ranges::any_of(entries_, [](const auto& named) {
-        return named.second.alive && named.second.has_lectures;
-      });
+  any_has_lectures_ = any_has_lectures_ || entry.has_lectures;
+  entry.bare = condition.has_lectures == false && any_has_lectures_;
   entry.impairment = !ready                            ? Impairment::kUnready
                      : condition.keyless || entry.bare ? Impairment::kUnfit
                      : condition.locks_out             ? Impairment::kLocksOut
@@ -209,10 +207,10 @@ void Roster::note_order_heard(const NodeName& name, std::uint64_t version) {
   entries_.at(name).order_version_heard = version;
 }
 
-Roster::Impairment Roster::best_peer(Time now, const Entry& entry) const {
+Roster::Impairment Roster::best_of(Time now, NodeRole role, const Entry* except) const {
   Impairment best = Impairment::kUnready;
   for (const auto& [name, peer] : entries_) {
-    if (&peer == &entry || peer.info.role != entry.info.role) continue;
+    if (&peer == except || peer.info.role != role) continue;
     if (is_heard(now, peer) && !peer.info.draining) best = std::min(best, peer.impairment);
   }
   return best;
@@ -221,6 +219,18 @@ Roster::Impairment Roster::best_peer(Time now, const Entry& entry) const {
 std::uint32_t Roster::count_heard(Time now) const {
   return static_cast<std::uint32_t>(std::ranges::count_if(
       entries_, [now](const auto& named) { return is_heard(now, named.second); }));
+}
+
+void Roster::review_fitness(Time now) {
+  std::map<NodeRole, Impairment> best;
+  any_has_lectures_ = false;
+  for (auto& [name, entry] : entries_) {
+    any_has_lectures_ = any_has_lectures_ || (entry.alive && entry.has_lectures);
+    const NodeRole role = entry.info.role;
+    const bool unfit = entry.unfit_since <= now - kPassOverAfter;
+    if (unfit && !best.contains(role)) best[role] = best_of(now, role);
+    entry.passed_over = unfit && best.at(role) < entry.impairment;
+  }
 }
 
 void Roster::review_levels(Time now, double reserve_nodes) {
@@ -252,10 +262,7 @@ void Roster::review_levels(Time now, double reserve_nodes) {
 }
 
 void Roster::review_room(Time now, double reserve_nodes) {
-  for (auto& [name, entry] : entries_) {
-    entry.passed_over =
-        entry.unfit_since <= now - kPassOverAfter && best_peer(now, entry) < entry.impairment;
-  }
+  review_fitness(now);
   review_levels(now, reserve_nodes);
   for (auto& [name, entry] : entries_) {
     NodeInfo& node = entry.info;
@@ -336,7 +343,7 @@ std::optional<std::string> Roster::order_drain(Time now, const NodeName& name, b
   // Its load must go to a node that is ready, and no worse off.
   const Impairment worst =
       entry.alive ? std::min(entry.impairment, Impairment::kUnfit) : Impairment::kUnfit;
-  if (drain && best_peer(now, entry) > worst)
+  if (drain && best_of(now, role, &entry) > worst)
     return "no other node of its role could take its load";
   spdlog::info("an operator {} {}", drain ? "drains" : "undrains", name);
   entry.drain_ordered = drain;

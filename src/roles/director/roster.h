@@ -119,12 +119,14 @@ class Roster {
   bool is_cut_off(Time now) const;
   bool is_severed(Time now) const;
   void forget_the_long_dead(Time now);
+  void review_fitness(Time now);
   void review_levels(Time now, double reserve_nodes);
-  // That of the best other node of its role which is heard and does not drain, or `kUnready`.
-  Impairment best_peer(Time now, const Entry& entry) const;
+  // That of the best node of the role which is heard and does not drain, or `kUnready`.
+  Impairment best_of(Time now, NodeRole role, const Entry* except = nullptr) const;
 
   std::map<NodeName, Entry> entries_;
   double newcomer_level_ = 1;
+  bool any_has_lectures_ = false;
   bool short_of_slots_ = false;
   Time last_review_{};
   Time last_check_{};
