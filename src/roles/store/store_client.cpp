@@ -54,12 +54,23 @@ void StoreClient::submit(Time now, Request request, Callback done) {
   operation.key = encode_key(request.key);
   if (request.written) operation.value = encode_value(*request.written);
   operation.shares_sync = request.urgency <= Urgency::kSoon;
+  const Route route = layout_.route(slot_of(operation.key));
   if (request.urgency != Urgency::kRoutine) {
-    if (request.written && !gathered_.empty()) hurry();  // They can share its sync.
-    return enqueue(now, std::move(operation), deadline_of(now, request));
+    enqueue(now, std::move(operation), deadline_of(now, request));
+    if (request.written) end_gathering(now, route);  // They can share its sync.
+    return;
   }
   if (gathered_.empty()) gathered_until_ = tick_after(std::max(now, routine_rests_until_));
-  gathered_.push_back(std::move(operation));
+  gathered_[route].push_back(std::move(operation));
+}
+
+void StoreClient::end_gathering(Time now, Route route) {
+  const auto gathered = gathered_.extract(route);
+  if (!gathered) return;
+  for (Operation& each : gathered.mapped()) enqueue(now, std::move(each), now + kWriteDeadline);
+  if (!gathered_.empty()) return;
+  gathered_until_ = kNever;
+  routine_rests_until_ = now + kRoutineRest;
 }
 
 Time StoreClient::tick_after(Time time) const {
@@ -91,12 +102,7 @@ Time StoreClient::poll(Time now) {
   if (!layout_.known() || now >= next_greeting_) choose_store(now);
   if (now >= next_greeting_) greet(now);
   reach_.poll(now);
-  if (now >= gathered_until_) {
-    for (Operation& operation : gathered_) enqueue(now, std::move(operation), now + kWriteDeadline);
-    gathered_.clear();
-    gathered_until_ = kNever;
-    routine_rests_until_ = now + kRoutineRest;
-  }
+  while (now >= gathered_until_) end_gathering(now, gathered_.begin()->first);
   if (now >= next_review_) review(now);
   for (Operation& operation : std::exchange(failed_, {})) finish(now, operation, false);
   const auto send_time = [this] {
@@ -184,8 +190,8 @@ void StoreClient::choose_store(Time now) {
   adopt(*chosen);
   if (!bound_) return;
   // Their keys, tickets and values were the other store's, and may mean somebody else in this one.
+  while (!gathered_.empty()) end_gathering(now, gathered_.begin()->first);
   std::ranges::move(std::exchange(queued_, {}), std::back_inserter(failed_));
-  std::ranges::move(std::exchange(gathered_, {}), std::back_inserter(failed_));
 }
 
 void StoreClient::keep_to(const Layout& layout) {

@@ -42,7 +42,7 @@ class StoreClient final : public PositionStore, public Actor {
   StoreClient(Network& network, std::vector<Address> seeds);
 
   void submit(Time now, Request request, Callback done) override;
-  void hurry() override { gathered_until_ = {}; }
+  void hurry() override { gathered_until_ = gathered_.empty() ? kNever : Time{}; }
   Time poll(Time now) override;
 
   // For a shard that is out of reach, it tries the nodes that `relays` names. Each runs a Relay.
@@ -91,6 +91,7 @@ class StoreClient final : public PositionStore, public Actor {
   Time deadline_of(Time now, const Request& request) const;
   Time tick_after(Time time) const;
   void enqueue(Time now, Operation operation, Time deadline);
+  void end_gathering(Time now, Route route);
   void choose_store(Time now);
   void adopt(const Layout& layout);
   void greet(Time now);
@@ -117,7 +118,7 @@ class StoreClient final : public PositionStore, public Actor {
   StoreChoice choice_{caller_};
   bool bound_ = false;  // To the store of `layout_`.
   std::size_t shards_left_ = 0;
-  std::vector<Operation> gathered_;
+  std::map<Route, std::vector<Operation>> gathered_;
   Time gathered_until_ = kNever;
   Time routine_rests_until_{};
   std::vector<Operation> queued_;

@@ -145,6 +145,25 @@ TEST(Replication, RoutineWritesLeaveTogetherAndHoldUpNoOther) {
   EXPECT_LE(cluster.client.stats().batches - before.batches, 5);
 }
 
+TEST(Replication, AWriteThatCannotWaitTakesAlongOnlyItsOwnShards) {
+  StoreCluster cluster(4);
+  cluster.read(key(0));
+  cluster.world.run_for(2s - cluster.world.now().time_since_epoch() % 1s + 20ms);
+  const std::uint64_t before = cluster.client.stats().batches;
+  cluster.client_host.post({}, [&](Time now) {
+    for (std::size_t i = 0; i < 100; ++i) {
+      cluster.client.submit(now, {key(i), record(1), PositionStore::Urgency::kRoutine},
+                            [](Time, const auto&) {});
+    }
+    cluster.client.write(now, key(100), record(1), [](Time, const auto&) {});
+  });
+  cluster.world.run_for(1us);
+  EXPECT_EQ(cluster.client.stats().batches - before, 1);
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.client.stats().batches - before, 4);
+  EXPECT_EQ(cluster.client.stats().writes, 101);
+}
+
 // As an edge with 3,000 viewers saves.
 TEST(Replication, MoreShardsEachGetFewerBatches) {
   for (const auto& [shards, batches] : {std::pair(1, 100), {4, 80}, {16, 33}}) {
