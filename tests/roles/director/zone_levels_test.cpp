@@ -56,7 +56,7 @@ TEST_P(ZoneLevels, AZoneWithMostOfTheStudentsMayFillWhileTheTotalFits) {
   EXPECT_GT(level("a1"), 0.8);
   EXPECT_FALSE(roster.entries().at("a1").info.full);
   EXPECT_NEAR(admitted(), 4000, 1);
-  start({"b1", "b2", "c1", "c2"}, 600);
+  start({"b1", "b2", "c1", "c2"}, 625);
   EXPECT_NEAR(admitted(), 4000, 1);
   EXPECT_EQ(roster.entries().at("b1").info.full, GetParam() == NodeRole::kEdge);
 }
