@@ -6,8 +6,8 @@
 
 #include "base/core/time.h"
 #include "base/core/types.h"
-#include "protocol/routing/route_key.h"
 #include "protocol/routing/reserve.h"
+#include "protocol/routing/route_key.h"
 #include "protocol/wire/viewer_messages.h"
 
 namespace convoy {
