@@ -48,3 +48,28 @@ the cluster 21.8% (109%).
 ## Three seeds were too few for small audiences
 
 The manual gave 54.0% for 30 viewers of `study`. An independent tester (a model) got 58.8% from sixty seeds. Both figures repeat: single seeds range from 45% to 70%, and the first three happen to be low. 200 give 58.3% ± 0.3. The table's other means moved by 0.7 points at most. The script now gives a size more seeds the smaller it is, and prints the standard errors.
+
+## 300,000 viewers on 120 edges
+
+`convoy sim --trace national.csv --from 300 --edges 120` (seed 41) took 166 s. Each figure here is one run under `perf`, on a reserved core of a busy machine.
+A third of the time was `follow_map` and a seventh `Router::resolve`. Twice a second they asked the map about each of 100,000 streams, in an order that missed the cache every time. About 14 of those moved.
+
+| Change | Seconds |
+|---|---|
+| The router keeps its answers in a hash map, which came with zones | 151 |
+| Only a stream that is new, astray, on a crowded edge or in a herd's lecture is asked about. Streams lie in large blocks. A load report tallies only groups that may be large enough | 96 |
+
+The last step left the report the same to the digit. Its three parts were not timed apart. The profile is now flat: the planner's lookups lead with 8%, and are cache misses too.
+We did not run lectures on several threads. They meet at the edges' doors, whose queues decide where a request goes, so the result would depend on the threads.
+
+## Sizing
+
+`--size` keeps running sums of slots, bytes and processor time, and reports their peaks. It uses the list prices of `roles/room/work.cpp`, and no figures of its own.
+Those are about twice what stored video measures over loopback. So an edge of four cores at four fifths holds about 10,000 viewers, which is the most that has passed.
+For release night it gives 9 edges and 181 stream servers, where the manual's rules of thumb gave 9 and 180. It assumes equal zones, and leaves out steering's extra writes, which an edge pays from what is left.
+
+## Small classes are split
+
+`classes` needs 52% as many streams as viewers on one edge or four, and 61% on eleven, at a tenth of its size. At full size on 60 edges it needs 74%.
+The map spreads a quiet lecture's first seconds over two thirds of the edges, in case a herd comes. So a class of thirty lands on many edges, and only those who find company there are moved home.
+No promise covers so small an audience. Spreading only round a known release time would mend it, but would leave an unannounced herd on one edge.

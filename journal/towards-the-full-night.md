@@ -102,3 +102,13 @@ Handovers rose from 892 to 2,178, for a reason that we have not traced.
 | Waiting for the host, s | 4,109, 13, 947 | 450, 525, 167 |
 
 The second passed although the host took up to 23% of 10 s. Edges are now four fifths of the cluster's time.
+
+## Three whole nights in a row
+
+At f8ce9f7a, with the seeds 9301 to 9303, which were fixed beforehand. All three passed, and [the manual](../docs/scale.md#on-one-machine) has their figures. Only editors ran beside them.
+
+| Processor seconds | Edges | Stream servers | Store | Generator | Handovers |
+|---|---|---|---|---|---|
+| 9301 | 5,944 | 304 | 796 | 4,102 | 2,651 |
+| 9302 | 6,252 | 320 | 838 | 4,308 | 3,017 |
+| 9303 | 6,256 | 322 | 841 | 4,316 | 3,171 |
