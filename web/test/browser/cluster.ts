@@ -48,8 +48,8 @@ export class Cluster {
   }
 
   /** As an operator would do it: let `convoy up` write its settings, edit them, and start again. */
-  static async startEdited(edit: (settings: string) => string): Promise<Cluster> {
-    const first = await Cluster.start();
+  static async startEdited(edit: (settings: string) => string, edges?: number): Promise<Cluster> {
+    const first = await Cluster.start([], edges);
     await first.interrupt();
     const file = join(first.folder, "convoy.toml");
     await writeFile(file, edit(await readFile(file, "utf8")));
