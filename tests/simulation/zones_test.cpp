@@ -226,6 +226,17 @@ TEST(Zones, NobodyGoesBackIfASeveredZonesStreamsFailWithItsLinks) {
   }
 }
 
+TEST(Zones, OneThatIsSeveredFromCentralStreamServersLosesItsViewersInTime) {
+  Shape shape = three_zones();
+  shape.stream_zone = 2;
+  Country country(kFault + 14s, kLargestZone, shape);
+  country.cluster.strike_zone(kLargestZone, ZoneFault::kSever);
+  const Country::Outcome outcome = country.finish();
+  EXPECT_GT(outcome.victims, kViewers / 10);
+  EXPECT_LE(outcome.recovery, 2s);
+  EXPECT_LE(outcome.saved_again, 5s);
+}
+
 // To the last zone's edges this looks the same as being severed.
 TEST(Zones, TheLastOnePlaysOnAndTakesNewcomersWhenTheOthersAreDead) {
   Simulation simulation(kSeed, three_zones());

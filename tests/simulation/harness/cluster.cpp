@@ -39,6 +39,8 @@ Cluster::Cluster(World& world, const Shape& shape)
   const auto start_next = [this](auto& role, const Address& name) {
     Node& node = role.emplace_back(setting_, name);
     if (setting_.shape.zones) node.set_zone(zone_of_node(std::ssize(role) - 1));
+    const Zone central = setting_.shape.stream_zone;
+    if (node.role() == NodeRole::kStream && central != 0) node.set_zone(central);
     node.start();
   };
   for (const Address& name : setting_.directors) start_next(directors, name);

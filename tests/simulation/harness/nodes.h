@@ -37,7 +37,8 @@ struct Shape {
   Duration handshake = 500us;
   bool proxy = false;  // Viewers shake hands with the host "proxy", which takes that time.
   bool zones = false;
-  bool listed = false;  // Each zone lists its students' networks.
+  bool listed = false;   // Each zone lists its students' networks.
+  Zone stream_zone = 0;  // If any, all stream servers stand there.
 };
 
 class PromptStore final : public PositionStore {
