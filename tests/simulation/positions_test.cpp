@@ -136,6 +136,29 @@ TEST(Positions, WithNoQuorumVictimsGoBackTogether) {
   EXPECT_EQ(simulation.peak_streams(8500ms, 20s), 1);
 }
 
+// Some run out of video just as the store's answer comes.
+TEST(Positions, WithNoQuorumVictimsGoBackTogetherHoweverMuchVideoTheyHad) {
+  Simulation simulation(kSeed, {});
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed);
+  for (Duration pause = 20ms; pause <= 3s; pause += 20ms) {
+    const std::uint32_t student = builder.add_student();
+    builder.add(1s, student, Action::kPlay, 0, 0);
+    builder.add(3s, student, Action::kPause, 0);
+    builder.add(3s + pause, student, Action::kResume, 0);
+  }
+  const std::size_t audience = simulation.add({builder.build(), 25s});
+  simulation.run_until(12s);
+  cluster.kill(cluster.replicas[0]);
+  cluster.kill(cluster.replicas[1]);
+  cluster.kill(cluster.carrier_of(0));
+  finish_with_no_harm_to(simulation, {audience});
+  EXPECT_GT(simulation.findings(audience).rewinds, 10);
+  EXPECT_LT(simulation.findings(audience).rewinds, 100);
+  EXPECT_EQ(simulation.findings(audience).rewinds, total(cluster, &EdgeStats::rewound));
+  EXPECT_EQ(total(cluster, &EdgeStats::recovered), 0);
+}
+
 // Frame 0 is the only one that is sure to be no later than what an earlier viewing saved.
 TEST(Positions, AVictimWhoBeganWithNoQuorumGoesBackToTheBeginning) {
   for (const bool edge_fails : {false, true}) {

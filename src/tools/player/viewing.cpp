@@ -292,12 +292,12 @@ BufferState Viewing::buffer_state(Frame screen, SpeedPercent speed) const {
           .wait_for_company = feed_.reception().wait_for_company()};
 }
 
-Frame Viewing::standing_place() const {
+std::optional<Frame> Viewing::stall_ahead() const {
   const Frame screen = screen_.position();
   const Frame missing = std::max(buffer_.end(), held_until_);
   const bool about_to_stall = supply_.interrupted() && !paused() && screen <= missing &&
                               missing - screen <= frames_in(timing::kStandingReach, speed_);
-  return about_to_stall ? missing : screen;
+  return about_to_stall ? std::optional(missing) : std::nullopt;
 }
 
 void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) {
@@ -555,7 +555,10 @@ Time Viewing::settle(Time now) {
   }
   advance(now);
   feed_.advance(now);
-  if (screen_.running() && has_shown() && saver_.periodic_due() <= now) save(now, standing_place());
+  // With no quorum, the edge goes by the latest save in choosing who goes back together.
+  const bool outdated = !supply_.lost() && saver_.unsettled() && saver_.unsettled() < stall_ahead();
+  if (screen_.running() && has_shown() && (outdated || saver_.periodic_due() <= now))
+    save(now, standing_place());
   if (jump_ && jump_->stage == Stage::kBooking && jump_->due <= now) {
     is_faster(jump_->speed) ? play_meanwhile(now) : use_buffer(now, *jump_);
   }

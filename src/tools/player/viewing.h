@@ -71,7 +71,9 @@ class Viewing : private Feed::Listener {
   SpeedPercent speed() const { return jump_ ? jump_->speed : speed_; }
   // Than the cluster has agreed to. Nothing is owed at such a speed, so it must say yes first.
   bool is_faster(SpeedPercent speed) const { return speed > granted_speed_; }
-  Frame standing_place() const;
+  // A victim's first missing frame, if the screen is about to reach it.
+  std::optional<Frame> stall_ahead() const;
+  Frame standing_place() const { return stall_ahead().value_or(screen_.position()); }
   bool stalled_unsaved() const;
   BufferState buffer_state(Frame screen, SpeedPercent speed) const;
 

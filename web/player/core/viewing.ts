@@ -327,7 +327,8 @@ export class Viewing implements FeedListener {
     // A pause can come before the first frame of a run has been shown.
     if (this.paused && !this.jump && !this.ended) this.place.onScreen ??= this.position;
     this.feed.advance();
-    if (this.playhead.moving && this.saver.periodicDue) this.place.save(this.standingPlace());
+    if (this.playhead.moving && (this.saver.periodicDue || this.placeIsOutdated()))
+      this.place.save(this.standingPlace());
     if (this.jump?.stage === "booking" && now >= this.jump.due) this.useBuffer(this.booking!);
     if (now >= this.actedAt + SHOW_BY_MS) this.playMeanwhile();
     if (!this.jump) {
@@ -797,6 +798,13 @@ export class Viewing implements FeedListener {
     const ahead = (missing - position) * nominalPeriod(this.playingSpeed);
     const aboutToStall = this.supply.interrupted && !this.paused && ahead <= STANDING_REACH_MS;
     return aboutToStall ? Math.max(missing, position) : position;
+  }
+
+  /** With no quorum, the edge goes by the latest save in choosing who goes back together. */
+  private placeIsOutdated(): boolean {
+    const { unsettled = Infinity } = this.saver;
+    const place = this.standingPlace();
+    return !this.supply.lost && place > this.playhead.position && place > unsettled;
   }
 
   private bufferState(screen: number, speed = this.playingSpeed): BufferState {
