@@ -138,7 +138,7 @@ TEST(Positions, WithNoQuorumVictimsGoBackTogether) {
 
 // Some run out of video just as the store's answer comes.
 TEST(Positions, WithNoQuorumVictimsGoBackTogetherHoweverMuchVideoTheyHad) {
-  Simulation simulation(kSeed, {});
+  Simulation simulation(kSeed, {.latency = 10ms, .viewer_distance = 40ms});
   Cluster& cluster = simulation.cluster();
   TraceBuilder builder(kSeed);
   for (Duration pause = 20ms; pause <= 3s; pause += 20ms) {

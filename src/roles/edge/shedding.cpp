@@ -87,7 +87,8 @@ void Shedding::shed(Time now) {
       continue;
     }
     oldest_let_go_ = oldest;
-    if (now >= letting_go_until_) letting_go_until_ = now + 2 * kTimeToMove;
+    if (now >= letting_go_until_)
+      letting_go_until_ = now + admission_.room().time_for_backlog() + 2 * kTimeToMove;
     turns_until_ = now + latest_retry();
     for (Viewer* viewer : viewers) let_go(now, *viewer);
   }

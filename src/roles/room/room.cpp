@@ -136,7 +136,7 @@ void Room::forget_link() { link_ = Capacity(kUsableLink); }
 void Room::start_afresh() {
   before_trouble_ = *totals_;
   most_behind_ = 0;
-  fits_ = {};
+  offered_ = fits_ = {};
 }
 
 bool Room::judge_backlog(const Work& flowing) {
@@ -149,8 +149,8 @@ bool Room::judge_backlog(const Work& flowing) {
       done_since(before_trouble_).frames / expected.frames * (sent > 0 ? delivered / sent : 1);
   const double behind = to_seconds(lasted) * (1 - through);
   // The first second says most, as later players dial anew and TCP repeats itself.
-  if (lasted <= kLasting || expected.frames * through > fits_.frames)
-    fits_ = expected * (through < kHiccupCarries ? kFitsAfterCollapse : through);
+  if (expected.frames > offered_.frames) offered_ = expected;
+  if (lasted <= kLasting || expected.frames * through > fits_.frames) fits_ = expected * through;
   if (!(behind > 0) && lasted >= kLasting) start_afresh();
   // A node that is no further behind than before is working a burst off.
   if (!(behind > most_behind_)) return false;
@@ -162,9 +162,11 @@ bool Room::judge_backlog(const Work& flowing) {
   if (!outlasted || behind <= to_seconds(promise::kCoveredDelay)) return false;
   spdlog::warn("for {:.1f} s the {} has carried only {:.0f}% of this node's work",
                to_seconds(lasted), wire::name_of(short_of_), 100 * through);
+  const bool collapsed = through < kHiccupCarries;
+  if (collapsed) fits_ = offered_ * kFitsAfterCollapse;
   by_link ? link_.lower(flowing.bytes, fits_.bytes)
           : processor_.lower(flowing.processor, fits_.processor);
-  time_for_backlog_ = from_seconds(behind / std::max(through, kHiccupCarries));
+  time_for_backlog_ = from_seconds(behind / (collapsed ? kFitsAfterCollapse : through));
   // What is shed takes time to go, and leaves a backlog behind.
   patient_until_ = totals_->time + promise::kRecovery;
   return true;

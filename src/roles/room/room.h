@@ -95,7 +95,8 @@ class Room {
   Totals before_trouble_;
   Duration trouble_{};      // How long it has lasted, less the time since in which it has not.
   double most_behind_ = 0;  // In seconds of work, during it.
-  Work fits_;               // What got through, in each second.
+  Work offered_;            // The most that flowed during it, in each second,
+  Work fits_;               // and what got through.
   Duration time_for_backlog_{};
   Shortage short_of_ = Shortage::kNone;
   Time queue_matters_until_ = Time::min();
