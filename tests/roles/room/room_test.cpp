@@ -31,34 +31,34 @@ TEST(Room, ShedsASecondTimeOnlyByAWholeSecondOfMeasurement) {
   EXPECT_TRUE(sheds_within(1s));
 }
 
+// A room whose one link falls to `share` after 30 s, as it is at its verdict.
+struct Narrowed {
+  explicit Narrowed(double share) {
+    Room::Carried carried{.flowing = {.bytes = 1, .frames = kFramesPerSecond}};
+    const Time narrows = paths.now + 30s;
+    do {
+      paths.set_shares(paths.now < narrows ? 1 : share);
+      room.links().offer(paths.now, 1);
+      paths.step();
+      ++carried.frames;
+      waited = paths.now - narrows;
+    } while (!room.look(paths.now, carried) && waited < 10s);
+  }
+
+  Paths paths{1};
+  Room room{paths, nullptr, {.least_links = 1, .delay = 60ms}};
+  Duration waited{};
+};
+
 // Its players dial anew, which keeps itself going on a link that is three quarters full.
 TEST(Room, LeavesAQuarterOfACollapsedLinkFree) {
-  Paths paths(1);
-  Room way(paths, nullptr, {.least_links = 1, .delay = 60ms});
-  Room::Carried carried{.flowing = {.bytes = 1, .frames = kFramesPerSecond}};
-  const Time narrows = paths.now + 30s;
-  do {
-    paths.set_shares(paths.now < narrows ? 1 : 0.48);
-    way.links().offer(paths.now, 1);
-    paths.step();
-    ++carried.frames;
-  } while (!way.look(paths.now, carried) && paths.now < narrows + 10s);
-  EXPECT_GT(way.overload({.bytes = 0.75 * 0.48}).link, 1);
+  EXPECT_GT(Narrowed(0.48).room.overload({.bytes = 0.75 * 0.48}).link, 1);
 }
 
 TEST(Room, WaitsOutAHiccupBeforeItSheds) {
-  Paths paths(1);
-  Room way(paths, nullptr, {.least_links = 1, .delay = 60ms});
-  Room::Carried carried{.flowing = {.bytes = 1, .frames = kFramesPerSecond}};
-  const Time narrows = paths.now + 30s;
-  do {
-    paths.set_shares(paths.now < narrows ? 1 : 0.64);
-    way.links().offer(paths.now, 1);
-    paths.step();
-    ++carried.frames;
-  } while (!way.look(paths.now, carried) && paths.now < narrows + 10s);
-  EXPECT_GT(paths.now - narrows, 2s);
-  EXPECT_LT(paths.now - narrows, 3s);
+  const Duration waited = Narrowed(0.64).waited;
+  EXPECT_GT(waited, 2s);
+  EXPECT_LT(waited, 3s);
 }
 
 struct FixedGauges : Gauges {
