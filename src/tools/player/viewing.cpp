@@ -556,7 +556,9 @@ Time Viewing::settle(Time now) {
   advance(now);
   feed_.advance(now);
   // With no quorum, the edge goes by the latest save in choosing who goes back together.
-  const bool outdated = !supply_.lost() && saver_.unsettled() && saver_.unsettled() < stall_ahead();
+  const bool outdated =
+      !supply_.lost() && saver_.unsettled() &&
+      *saver_.unsettled() + frames_in(timing::kStandingReach, speed_) < stall_ahead();
   if (screen_.running() && has_shown() && (outdated || saver_.periodic_due() <= now))
     save(now, standing_place());
   if (jump_ && jump_->stage == Stage::kBooking && jump_->due <= now) {

@@ -804,7 +804,8 @@ export class Viewing implements FeedListener {
   private placeIsOutdated(): boolean {
     const { unsettled = Infinity } = this.saver;
     const place = this.standingPlace();
-    return !this.supply.lost && place > this.playhead.position && place > unsettled;
+    const wasAhead = (place - unsettled) * nominalPeriod(this.playingSpeed);
+    return !this.supply.lost && place > this.playhead.position && wasAhead > STANDING_REACH_MS;
   }
 
   private bufferState(screen: number, speed = this.playingSpeed): BufferState {
