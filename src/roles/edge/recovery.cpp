@@ -69,7 +69,7 @@ void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
   MeetingPlace place{*viewer.group, play.stream, frame};
   SharedStream* stream = find_companions(now, place);
   if (stream == nullptr) {
-    stream = &table_.create(now, *viewer.group, viewer.lecture, frame);
+    stream = &table_.create(now, *viewer.group, viewer.lecture, frame, table_.postponed_until());
     place.stream = stream->id();
     meeting_places_.insert(place);
     gatherings_[stream->id()] = {.began = now, .place = place};

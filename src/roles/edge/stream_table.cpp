@@ -122,6 +122,7 @@ void StreamTable::hold_steady(Time now, SharedStream& stream, Time until) {
 }
 
 void StreamTable::postpone_all(Time now, Duration by) {
+  postponed_until_ = now + by;
   for (auto& [id, stream] : streams_) {
     if (!stream.scheduled()) continue;
     stream.steer(now + by, stream.schedule().position(now), 0, stream.batch());

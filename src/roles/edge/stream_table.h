@@ -63,6 +63,7 @@ class StreamTable : SourcePool::Listener {
   static void start_steady(SharedStream& stream, Time until) { stream.upkeep_.plan_from = until; }
   // Moves every schedule, so that no frame leaves for so long.
   void postpone_all(Time now, Duration by);
+  Time postponed_until() const { return postponed_until_; }
   // While it is kept apart, it comes no nearer to any other stream.
   void keep_apart(Time now, SharedStream& stream, bool apart);
 
@@ -131,6 +132,7 @@ class StreamTable : SourcePool::Listener {
   std::vector<StreamId> to_review_;
   std::vector<MergeOrder> orders_;
   StreamId next_id_;
+  Time postponed_until_;
   double steering_share_ = 1;
 };
 

@@ -33,15 +33,18 @@ TEST(Room, ShedsASecondTimeOnlyByAWholeSecondOfMeasurement) {
 
 // A room whose one link falls to `share` after 30 s, as it is at its verdict.
 struct Narrowed {
-  explicit Narrowed(double share) {
-    Room::Carried carried{.flowing = {.bytes = 1, .frames = kFramesPerSecond}};
+  // From 0.8 s after that, only `staying` of its viewers are on a stream.
+  explicit Narrowed(double share, double staying = 1) {
+    constexpr Work kAll{.bytes = 1, .frames = 100 * kFramesPerSecond};
+    Room::Carried carried;
     const Time narrows = paths.now + 30s;
     do {
       paths.set_shares(paths.now < narrows ? 1 : share);
       room.links().offer(paths.now, 1);
       paths.step();
-      ++carried.frames;
       waited = paths.now - narrows;
+      carried.flowing = kAll * (waited < 800ms ? 1 : staying);
+      carried.frames += std::llround(carried.flowing.frames * to_seconds(Paths::kStep));
     } while (!room.look(paths.now, carried) && waited < 10s);
   }
 
@@ -53,6 +56,11 @@ struct Narrowed {
 // Its players dial anew, which keeps itself going on a link that is three quarters full.
 TEST(Room, LeavesAQuarterOfACollapsedLinkFree) {
   EXPECT_GT(Narrowed(0.48).room.overload({.bytes = 0.75 * 0.48}).link, 1);
+}
+
+TEST(Room, IsNoSmallerBecauseItsPlayersWereDiallingAnew) {
+  EXPECT_NEAR(Narrowed(0.48, 0.5).room.overload({.bytes = 1}).link,
+              Narrowed(0.48).room.overload({.bytes = 1}).link, 0.01);
 }
 
 TEST(Room, WaitsOutAHiccupBeforeItSheds) {
