@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -93,6 +95,27 @@ TEST(Overload, ARefusedSeekLeavesTheOldStreamPlayingThoughTheOneBeforeItWasAdmit
 
 TEST(Overload, ALongScrubStallsNoScreenThoughTheReserveIsOneSlot) {
   EXPECT_THAT(problems_of_scrubbing_for(700ms), IsEmpty());
+}
+
+// Nine classes fill a server of ten slots. Each student pauses until their buffer is nearly full,
+// and their stream, which runs a little fast, then fills it.
+TEST(KnownBug, ViewersWhoseBuffersFillStallIfTheReserveIsOneSlot) {
+  constexpr Duration kBuffer = 10s;
+  Simulation simulation(kSeed, {.edges = 1, .stream_servers = 1, .slots = 10});
+  TraceBuilder builder(kSeed);
+  for (LectureId lecture = 0; lecture < 9; ++lecture) {
+    builder.add_cohort(2, 1s, lecture, 0);
+    for (Duration pause = 7s; pause < 8s; pause += 100ms) {
+      const std::uint32_t student = builder.add_student();
+      builder.add(1s, student, Action::kPlay, lecture, 0);
+      builder.add(5s, student, Action::kPause, lecture);
+      builder.add(5s + pause, student, Action::kResume, lecture);
+    }
+  }
+  const std::size_t audience = simulation.add({builder.build(), 35s, kBuffer});
+  simulation.finish();
+  const auto stalls = simulation.verdict(audience).violations[check::Promise::kRate];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stalls, 0), "stalls");
 }
 
 // Every edge keeps a small part of the reserve, and a class's route names a few of them.
