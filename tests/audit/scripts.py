@@ -11,7 +11,7 @@ from faults import CUTS, GAP, OUTAGE, fail, fail_carrier, kill, restart
 from stage import Stage
 from traffic import CLASS_LECTURE, CLASS_START, SETTLED, Row, write_trace
 
-TOKENS_EXPIRE = 13
+TOKENS_EXPIRE = 6  # Before any of their players dials a standby, which would outlive its token.
 CLOCK_JUMPS = (1800, -86400)  # Further ahead, and the viewers' tokens would rightly have expired.
 
 
@@ -244,7 +244,7 @@ def early_companion(stage: Stage) -> None:
 def replay_with_expiring_tokens(stage: Stage) -> None:
     """The load's tokens last until an hour after its end, by a wall clock that is set back here."""
     folder, behind = stage.cluster.folder, round(3600 + stage.history.end - TOKENS_EXPIRE)
-    times = (2 + number / 25 for number in range(150))
+    times = (2 + number / 60 for number in range(150))
     rows: list[Row] = [(t, f"x{t:.2f}", "play", CLASS_LECTURE, f"{CLASS_START + t}") for t in times]
     write_trace(folder / "expiring-trace.csv", rows)
     machine.set_wall_clock(folder / "load.clock", -behind)
