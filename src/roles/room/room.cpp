@@ -166,7 +166,9 @@ bool Room::judge_backlog(const Work& flowing) {
   if (collapsed) fits_ = offered_ * kFitsAfterCollapse;
   by_link ? link_.lower(flowing.bytes, fits_.bytes)
           : processor_.lower(flowing.processor, fits_.processor);
-  time_for_backlog_ = from_seconds(behind / (collapsed ? kFitsAfterCollapse : through));
+  // Most of a collapse's backlog lies in connections that players have left, and cannot be
+  // measured.
+  time_for_backlog_ = collapsed ? promise::kRecovery : from_seconds(behind / through);
   // What is shed takes time to go, and leaves a backlog behind.
   patient_until_ = totals_->time + promise::kRecovery;
   return true;
