@@ -87,8 +87,7 @@ void Shedding::shed(Time now) {
       continue;
     }
     oldest_let_go_ = oldest;
-    if (!letting_go(now))
-      letting_go_until_ = now + admission_.room().time_for_backlog() + 2 * kTimeToMove;
+    if (!letting_go(now)) letting_go_until_ = now + 2 * kTimeToMove;
     turns_until_ = now + latest_retry();
     for (Viewer* viewer : viewers) let_go(now, *viewer);
   }
