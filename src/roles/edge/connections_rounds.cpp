@@ -164,8 +164,9 @@ bool Connections::check_connection(Time now, Viewer& viewer) {
     viewer.path.note_round_trip(now, network_.path(viewer.link).value_or(PathState{}));
   admission_.watch(now, viewer);
   entitlements_.renew(now, viewer, viewer.fed() && asks_for_standbys());
-  // Those who were let go may be most of the connections, on a link that has a backlog to send.
-  if (viewer.place.held() || !shedding_.letting_go(now)) routes_.send_if_owed(now, viewer);
+  // Those who were let go may be most of the connections, and one burst to all would overflow the
+  // link.
+  if (viewer.place.held() || !admission_.room().in_doubt()) routes_.send_if_owed(now, viewer);
   if (directory_.draining() || directory_.severed()) handovers_.move_on(now, viewer);
   return true;
 }

@@ -70,7 +70,7 @@ void Shedding::shed(Time now) {
   const Duration oldest =
       std::chrono::floor<std::chrono::milliseconds>(newest.back()->place.since());
   // With nowhere to go, their retries would only take what they have left to the others.
-  if (!letting_go(now)) soonest_retry_ = {};
+  if (now >= letting_go_until_) soonest_retry_ = {};
   soonest_retry_ +=
       (directory_.others_have_room() ? 0 : std::ssize(newest)) * edge_rules::kBetweenRetries;
   std::map<StreamId, std::vector<Viewer*>> parties;  // 0 for those who are on no stream yet.
@@ -87,7 +87,7 @@ void Shedding::shed(Time now) {
       continue;
     }
     oldest_let_go_ = oldest;
-    if (!letting_go(now)) letting_go_until_ = now + 2 * kTimeToMove;
+    if (now >= letting_go_until_) letting_go_until_ = now + 2 * kTimeToMove;
     turns_until_ = now + latest_retry();
     for (Viewer* viewer : viewers) let_go(now, *viewer);
   }
@@ -106,10 +106,11 @@ bool Shedding::send_elsewhere(Time now, Viewer& viewer) {
 Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
   const Viewer::Request& request = *asking.request;
   if (request.intent != Intent::kRecovery || request.demand != Demand::kOwed) return Fate::kOpen;
-  if (asking.place.since() < oldest_let_go_) return letting_go(now) ? Fate::kStays : Fate::kOpen;
+  const bool letting_go = now < letting_go_until_;
+  if (asking.place.since() < oldest_let_go_) return letting_go ? Fate::kStays : Fate::kOpen;
   // One who asks before the time that they were given has not heard it.
   if (now >= asking.told.retry_at_ || directory_.others_have_room()) return Fate::kOpen;
-  if (letting_go(now)) return Fate::kGoes;
+  if (letting_go) return Fate::kGoes;
   // By now a new connection may as well be of one who has heard, and must not be let go twice.
   return now < turns_until_ ? Fate::kWaits : Fate::kOpen;
 }

@@ -30,7 +30,6 @@ class Shedding {
   // Books a place whatever room there is. Newer viewers then go, until the rest fit again.
   void keep(Time now, Viewer& viewer);
   void let_go(Time now, Viewer& viewer);
-  bool letting_go(Time now) const { return now < letting_go_until_; }
   Shortage short_of() const { return short_of_; }
   Time poll(Time now);
 
