@@ -97,24 +97,31 @@ TEST(Overload, ALongScrubStallsNoScreenThoughTheReserveIsOneSlot) {
   EXPECT_THAT(problems_of_scrubbing_for(700ms), IsEmpty());
 }
 
-// Nine classes fill a server of ten slots. Each student pauses until their buffer is nearly full,
-// and their stream, which runs a little fast, then fills it.
-TEST(KnownBug, ViewersWhoseBuffersFillStallIfTheReserveIsOneSlot) {
-  constexpr Duration kBuffer = 10s;
+// Nine classes fill a server of ten slots. Each student pauses until their buffer would halt, and
+// their stream, which runs 1% fast, then adds to it. The buffer is a sixtieth of the default.
+std::uint64_t stalls_as_buffers_fill_for(Duration length) {
   Simulation simulation(kSeed, {.edges = 1, .stream_servers = 1, .slots = 10});
   TraceBuilder builder(kSeed);
   for (LectureId lecture = 0; lecture < 9; ++lecture) {
-    builder.add_cohort(2, 1s, lecture, 0);
-    for (Duration pause = 7s; pause < 8s; pause += 100ms) {
+    builder.add_cohort(1, 1s, lecture, 0);
+    for (Duration pause = 7200ms; pause <= 7500ms; pause += 100ms) {
       const std::uint32_t student = builder.add_student();
       builder.add(1s, student, Action::kPlay, lecture, 0);
       builder.add(5s, student, Action::kPause, lecture);
       builder.add(5s + pause, student, Action::kResume, lecture);
     }
   }
-  const std::size_t audience = simulation.add({builder.build(), 35s, kBuffer});
+  const std::size_t audience = simulation.add({builder.build(), length, 10s});
   simulation.finish();
-  const auto stalls = simulation.verdict(audience).violations[check::Promise::kRate];
+  return simulation.verdict(audience).violations[check::Promise::kRate];
+}
+
+TEST(Overload, AFastStreamTakesNobodyOffItForALecturesLength) {
+  EXPECT_EQ(stalls_as_buffers_fill_for(75s), 0);
+}
+
+TEST(KnownBug, ViewersWhoseBuffersFillStallIfTheReserveIsOneSlot) {
+  const std::uint64_t stalls = stalls_as_buffers_fill_for(280s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stalls, 0), "stalls");
 }
 

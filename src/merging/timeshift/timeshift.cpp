@@ -28,6 +28,14 @@ bool seeks_company(const BufferState& state) {
                                 : !state.shared;
 }
 
+FeedOrder keep_between_marks(const BufferState& state, Frame full) {
+  if (!holds_screen(state) || state.end >= state.lecture_frames) return {};
+  const Frame ahead = state.end - state.screen;
+  if (state.fed) return {ahead >= full ? Kind::kHalt : Kind::kKeep};
+  if (ahead > watermarks(state.capacity).refill) return {};
+  return {Kind::kExtend, patience(state)};
+}
+
 }  // namespace
 
 Duration patience(const BufferState& state) {
@@ -49,16 +57,12 @@ FeedOrder after_action(const BufferState& state) {
   }
   if (state.fed && seeks_company(state) && patience(state) >= kLeastUsefulWait)
     return {Kind::kHalt};
-  return after_progress(state);
+  return keep_between_marks(state, watermarks(state.capacity).full);
 }
 
+// A fast stream may fill that fifth too. Leaving it would take a slot that nobody has booked.
 FeedOrder after_progress(const BufferState& state) {
-  if (!holds_screen(state) || state.end >= state.lecture_frames) return {};
-  const Frame ahead = state.end - state.screen;
-  const Watermarks marks = watermarks(state.capacity);
-  if (state.fed) return {ahead >= marks.full ? Kind::kHalt : Kind::kKeep};
-  if (ahead > marks.refill) return {};
-  return {Kind::kExtend, patience(state)};
+  return keep_between_marks(state, state.paused ? watermarks(state.capacity).full : state.capacity);
 }
 
 }  // namespace convoy

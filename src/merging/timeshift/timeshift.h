@@ -51,9 +51,10 @@ struct FeedOrder {
   Duration patience{};
 };
 
-// In frames ahead of the screen. after_progress changes its answer only at these.
+// In frames ahead of the screen. after_progress changes its answer only at these, and at the
+// capacity.
 struct Watermarks {
-  Frame full = 0;    // A feed is halted here,
+  Frame full = 0;    // A pause or an action halts a feed here,
   Frame refill = 0;  // and asked for again here.
 };
 

@@ -55,15 +55,20 @@ export function afterAction(state: BufferState): FeedOrder {
   if (state.fed && seeksCompany(state) && patience(state) >= LEAST_USEFUL_WAIT_MS) {
     return { kind: "halt" };
   }
-  return afterProgress(state);
+  return keepBetweenMarks(state, false);
 }
 
-/** As frames arrive and are shown. */
+/** As frames arrive and are shown. Leaving a fast stream would take a slot that nobody has booked. */
 export function afterProgress(state: BufferState): FeedOrder {
+  return keepBetweenMarks(state, !state.paused);
+}
+
+function keepBetweenMarks(state: BufferState, fillsLastFifth: boolean): FeedOrder {
   if (!holdsScreen(state) || state.end >= state.lectureFrames) return { kind: "keep" };
   const ahead = state.end - state.screen;
   const fifth = Math.floor(state.capacity / 5);
-  if (state.fed) return { kind: ahead >= state.capacity - fifth ? "halt" : "keep" };
+  const full = state.capacity - (fillsLastFifth ? 0 : fifth);
+  if (state.fed) return { kind: ahead >= full ? "halt" : "keep" };
   if (ahead > 3 * fifth) return { kind: "keep" };
   return { kind: "extend", patience: patience(state) };
 }
