@@ -61,8 +61,12 @@ TEST(Timeshift, PatienceEndsBeforeTheVideoDoes) {
 }
 
 TEST(Timeshift, AFullBufferHaltsAndRefillsOnlyOnceItHasRoom) {
-  EXPECT_EQ(after_progress(playing(1999)).kind, Kind::kKeep);
-  EXPECT_EQ(after_progress(playing(2000)).kind, Kind::kHalt);
+  EXPECT_EQ(after_progress(paused(playing(1999))).kind, Kind::kKeep);
+  EXPECT_EQ(after_progress(paused(playing(2000))).kind, Kind::kHalt);
+  EXPECT_EQ(after_action(playing(1999)).kind, Kind::kKeep);
+  EXPECT_EQ(after_action(playing(2000)).kind, Kind::kHalt);
+  EXPECT_EQ(after_progress(playing(2499)).kind, Kind::kKeep);
+  EXPECT_EQ(after_progress(playing(2500)).kind, Kind::kHalt);
   EXPECT_EQ(after_progress(unfed(playing(1501))).kind, Kind::kKeep);
   EXPECT_EQ(after_progress(unfed(playing(1500))).kind, Kind::kExtend);
 }
