@@ -157,7 +157,7 @@ Time Request::hedge_time() const {
   // A second silent edge has less of the viewer's time to spend, as has one after a slow failure.
   if (urgent ? attempts_.size() > 1 : hedged_) return asked + wait / 4;
   if (!urgent) return asked + wait;
-  const Time last_useful = answer_by_ + context_.reading_lag - handshake - wire::kShortestAnswer;
+  const Time last_useful = rivals_by_ + context_.reading_lag - handshake - wire::kShortestAnswer;
   return std::clamp(last_useful, asked + wait / 4, asked + wait);
 }
 

@@ -51,6 +51,8 @@ class Request {
   void send_timed(Time now, LinkId link, Duration due_in);
   Time deadline(const EdgeLink* present, const KeptLinks& kept) const;
   void start_waiting(Time now);
+  // It repeats an action that has used up part of its time, so rivals are asked sooner.
+  void need_rivals_by(Time time) { rivals_by_ = time; }
 
   // Ends the attempt on this link, and returns the link unless it is the present one.
   std::unique_ptr<EdgeLink> release(LinkId link);
@@ -77,6 +79,7 @@ class Request {
   Time began_;
   Duration hurry_{};  // For so long, one more dial may keep the promise.
   Time answer_by_;
+  Time rivals_by_ = answer_by_;
   Time refuse_at_;
   std::optional<wire::Refused> edge_full_;
   std::size_t next_edge_ = 0;

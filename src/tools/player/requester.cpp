@@ -49,6 +49,7 @@ void Requester::begin(Time now, wire::Play play, Choices choices, bool urgent) {
   play.pass = pass_;
   play.reports = true;
   request_.emplace(context_, now, play, std::move(choices), urgent, /*hurries=*/!unheard_);
+  if (play.after_failure && now < admitted_by_) request_->need_rivals_by(admitted_by_);
 }
 
 void Requester::withdraw_handover() {
@@ -59,6 +60,7 @@ std::optional<Requester::Admission> Requester::on_admitted(Time now, LinkId link
                                                            const wire::Admitted& admitted) {
   if (!request_ || request_->play().request != admitted.request) return std::nullopt;
   Admission admission{request_->play(), request_->release(link), request_->answer_by()};
+  if (admission.answer_by != kNever) admitted_by_ = admission.answer_by;
   // If the winner fails too, the victim has no time to wait for these again.
   for (const Address& edge : request_->silent_edges(now - timing::kSilence))
     chooser_.suspect(now, edge);

@@ -68,6 +68,7 @@ class Requester {
   Time cluster_full_until_ = Time::min();  // So long, an edge that needs no handshake goes first.
   bool unheard_ = false;                   // The last request reached no edge.
   Time unheard_at_ = Time::min();          // When one last did so.
+  Time admitted_by_ = Time::min();  // When the last action to be admitted was owed its answer.
   RateLimit limit_{16, timing::kRequestGap};
   std::string pass_;  // The cluster's proof that this viewing is owed its frames.
 };

@@ -35,6 +35,8 @@ export class Request {
   started = false;
   /** The answer if no edge has room. */
   edgeFull?: Message<"refused">;
+  /** If it repeats an action that has used up part of its time, rivals are asked sooner. */
+  rivalsBy?: number;
   private attempts: Attempt[] = [];
   /** Still to be asked. */
   private edges: string[];
@@ -201,7 +203,8 @@ export class Request {
     const wait = this.hedgeAfter(handshake);
     // A second silent edge has less of the viewer's time to spend, as has one after a slow failure.
     if (this.urgent ? this.attempts.length > 1 : this.hedged) return asked + wait / 4;
-    const lastUseful = this.urgent ? this.refuseAt - handshake - LEAST_WITHIN_MS : Infinity;
+    const { rivalsBy = this.refuseAt } = this;
+    const lastUseful = this.urgent ? rivalsBy - handshake - LEAST_WITHIN_MS : Infinity;
     return Math.min(Math.max(lastUseful, asked + wait / 4), asked + wait);
   }
 

@@ -35,6 +35,8 @@ export class Requester {
   private unheardAt = -Infinity;
   /** So long, an edge that needs no handshake goes first. */
   private clusterFullUntil = -Infinity;
+  /** When the last action to be admitted was owed its answer. */
+  private admittedBy = -Infinity;
   private readonly limit = new RateLimit(16, REQUEST_GAP_MS);
   private lastRequest = 0;
   private switchAfter = -Infinity;
@@ -77,7 +79,9 @@ export class Requester {
     // With no other edge, a new connection is the one cure for a broken one.
     if (doubted && !doubted.silence.exceeds(GIVE_UP_MS) && edges.size > 1)
       edges.delete(doubted.edge);
-    this.begin(play, { edges: [...edges], fallbacks }, urgent);
+    const request = this.begin(play, { edges: [...edges], fallbacks }, urgent);
+    if (play.after_failure && this.environment.now() < this.admittedBy)
+      request.rivalsBy = this.admittedBy;
   }
 
   /** Keeps a connection to the edge that a recovery from `present` would ask first. */
@@ -136,6 +140,7 @@ export class Requester {
     const { request } = this;
     if (request?.id !== admitted.request) return undefined;
     request.release(link);
+    if (request.answerBy < Infinity) this.admittedBy = request.answerBy;
     // If the winner fails too, the victim has no time to wait for these again.
     for (const edge of request.silentEdges(SILENCE_MS)) this.routes.suspect(edge);
     this.withdraw();
