@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/core/random.h"
 #include "tools/player/timing.h"
@@ -28,6 +29,9 @@ class Backoff {
   // no load in an `outage`, so its end is looked for more often.
   Time after_failure(Time now, Duration at_least, Random& random, bool outage = false) {
     if (now > calm_at_) failures_ = 0;
+    // An outage's failures say nothing of the cluster that has come back.
+    if (std::exchange(in_outage_, outage) && !outage)
+      failures_ = std::min(failures_, kFreeFailures);
     const Duration growing =
         failures_ < kFreeFailures ? 0us : timing::kFirstRetry * (1 << doublings());
     const Duration spread = std::clamp(at_least / 2, growing, timing::kGiveUp);
@@ -52,6 +56,7 @@ class Backoff {
   int doublings() const { return std::min(failures_ - kFreeFailures, kMostDoublings); }
 
   int failures_ = 0;
+  bool in_outage_ = false;
   Time calm_at_ = Time::min();
 };
 

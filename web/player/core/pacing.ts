@@ -24,6 +24,7 @@ const FREE_FAILURES = 2;
 /** Delays that grow and spread out while failures keep coming. A quiet spell resets them. */
 export class Backoff {
   private failures = 0;
+  private inOutage = false;
   private calmAt = -Infinity;
 
   constructor(private readonly environment: Pick<Environment, "now" | "random">) {}
@@ -35,6 +36,9 @@ export class Backoff {
   afterFailure(atLeast: number, outage = false): number {
     const now = this.environment.now();
     if (now > this.calmAt) this.failures = 0;
+    // An outage's failures say nothing of the cluster that has come back.
+    if (this.inOutage && !outage) this.failures = Math.min(this.failures, FREE_FAILURES);
+    this.inOutage = outage;
     const doublings = this.failures++ - FREE_FAILURES;
     const growing = doublings < 0 ? 0 : Math.min(FIRST_RETRY_MS * 2 ** doublings, GIVE_UP_MS);
     const spread = Math.max(growing, Math.min(atLeast / 2, GIVE_UP_MS));
