@@ -14,6 +14,8 @@ namespace {
 constexpr int kScansPerListing = 4;
 constexpr int kLecturesListedPerScan = 500;
 constexpr int kScansPerRemoteListing = 1750;
+// A node that relies on others lists a folder this many times more seldom.
+constexpr std::size_t kSeldomWhileRelying = 100;
 // A listing that stands in for the log may lag, so another follows.
 constexpr int kScansToSecondListing = 16;
 // A scan asks again for so many of those that are behind. After a restore that may be all.
@@ -74,7 +76,10 @@ void CatalogueScanner::learn(const Editions& editions) {
     Entry& entry = entries_[id];
     // A read shows whether the storage still has a lecture that was removed.
     if (edition.removed && entry.lecture) suspected_.insert(id);
-    touched_ |= note(entry, edition);
+    settled_ = false;
+    if (!note(entry, edition)) continue;
+    touched_ = true;
+    ++learnt_since_listing_;
   }
 }
 
@@ -130,28 +135,10 @@ void CatalogueScanner::follow(const std::string& mark) {
     touched_ = true;
   }
   suspected_.insert(changes.under_way.begin(), changes.under_way.end());
-  if (!changes.complete || --scans_until_listing_ <= 0 || !listed_) {
-    list();
-    // The listing may lag, and a second change within one tick of a file system's clock leaves the
-    // mark as it is.
-    const bool remote = storage_.remote();
-    const int in_folder =
-        std::max(kScansPerListing, static_cast<int>(entries_.size() / kLecturesListedPerScan));
-    scans_until_listing_ = changes.complete ? (remote ? kScansPerRemoteListing : in_folder)
-                                            : (remote ? kScansToSecondListing : 1);
-  }
+  list_if_due(changes.complete);
   mark_ = mark;
   suspect_those_behind();
-  std::set<LectureId> outdated;
-  std::size_t probes = changes.mark_damaged ? kProbes : 0;
-  for (const auto& [id, entry] : entries_) {
-    if (entry.outdated || (entry.lacks_newest() && !entry.behind)) {
-      outdated.insert(id);
-    } else if (probes > 0) {
-      --probes;
-      suspected_.insert(id);
-    }
-  }
+  const std::set<LectureId> outdated = find_outdated(changes.mark_damaged ? kProbes : 0);
   // Apart, so that no failure among the suspected holds up a known change.
   std::set<LectureId> suspected;
   std::ranges::set_difference(suspected_, outdated, std::inserter(suspected, suspected.end()));
@@ -160,6 +147,51 @@ void CatalogueScanner::follow(const std::string& mark) {
   if (changes.mark_damaged && !answered && !entries_.empty()) {
     throw std::runtime_error("it lists its objects, but gives none");
   }
+}
+
+void CatalogueScanner::list_if_due(bool changes_known) {
+  const bool remote = storage_.remote();
+  const auto in_folder = [this] {
+    return std::max(kScansPerListing, static_cast<int>(entries_.size() / kLecturesListedPerScan));
+  };
+  // The cluster passes on only the latest editions, so many of them may stand for more.
+  const bool relies = relies_ && listed_ && !remote && !latest_->trouble &&
+                      in_folder() > kScansPerListing && learnt_since_listing_ < Editions::kKept / 2;
+  if (relies && !changes_known) changes_known = note_new_lectures();
+  if (!relies || ++scans_ % kSeldomWhileRelying == 0) --scans_until_listing_;
+  if (changes_known && scans_until_listing_ > 0 && listed_) return;
+  list();
+  // The listing may lag, and a second change within one tick of a file system's clock leaves the
+  // mark as it is.
+  scans_until_listing_ = changes_known ? (remote ? kScansPerRemoteListing : in_folder())
+                                       : (remote ? kScansToSecondListing : 1);
+}
+
+bool CatalogueScanner::note_new_lectures() {
+  const std::vector<LectureId> ids = storage_.list();
+  for (const LectureId id : ids) {
+    if (entries_.contains(id)) continue;
+    entries_[id].outdated = true;
+    touched_ = true;
+  }
+  return std::ranges::all_of(entries_, [&](const auto& entry) {
+    return !entry.second.lecture || std::ranges::binary_search(ids, entry.first);
+  });
+}
+
+std::set<LectureId> CatalogueScanner::find_outdated(std::size_t probes) {
+  std::set<LectureId> outdated;
+  if (settled_ && !touched_ && probes == 0) return outdated;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.outdated || (entry.lacks_newest() && !entry.behind)) {
+      outdated.insert(id);
+    } else if (probes > 0) {
+      --probes;
+      suspected_.insert(id);
+    }
+  }
+  settled_ = outdated.empty();
+  return outdated;
 }
 
 void CatalogueScanner::suspect_those_behind() {
@@ -200,6 +232,8 @@ void CatalogueScanner::list() {
     touched_ = true;
   }
   touched_ |= !std::exchange(listed_, true);
+  settled_ = false;
+  learnt_since_listing_ = 0;
 }
 
 bool CatalogueScanner::all_removed(std::set<LectureId> ids) const {
@@ -229,6 +263,7 @@ bool CatalogueScanner::read(const std::set<LectureId>& ids) {
 void CatalogueScanner::take(Reading reading) {
   const LectureId id = reading.id;
   suspected_.erase(id);
+  settled_ = false;
   Entry& entry = entries_[id];
   const Entry before = entry;
   const std::string stamp = reading.stamp.value_or(entry.listed_stamp);

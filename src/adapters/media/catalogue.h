@@ -47,6 +47,10 @@ class CatalogueScanner {
   // What the cluster knows. It counts from the next scan.
   void learn(const Editions& editions);
 
+  // Other nodes watch the storage, and this one learns what they find. It then seldom looks at each
+  // description of a large folder.
+  void rely_on_others(bool relies) { relies_ = relies; }
+
   // Makes the next scan find also what has not moved the mark.
   void distrust_mark() { scans_until_listing_ = 0; }
 
@@ -75,7 +79,11 @@ class CatalogueScanner {
 
   void begin_generation(EditionNumber generation);
   void follow(const std::string& mark);
+  void list_if_due(bool changes_known);
+  // False if some have gone, which only a listing can judge.
+  bool note_new_lectures();
   void list();
+  std::set<LectureId> find_outdated(std::size_t probes);
   bool all_removed(std::set<LectureId> ids) const;
   void suspect_those_behind();
   // Whether the storage gave any answer but damage. Throws if it is away, or fails on one that is
@@ -96,12 +104,16 @@ class CatalogueScanner {
   std::shared_ptr<const Catalogue> latest_ = std::make_shared<const Catalogue>();
   std::map<LectureId, Entry> entries_;
   bool listed_ = false;
-  bool touched_ = false;           // The entries may differ from `latest_`.
+  bool touched_ = false;  // The entries may differ from `latest_`.
+  bool settled_ = false;  // No entry was outdated, and none has changed since.
+  bool relies_ = false;
   std::set<LectureId> suspected_;  // To be read, and to stay as they are until then.
   EditionNumber generation_ = 0;
   LectureId last_reread_ = 0;
   std::optional<std::string> mark_;
   int scans_until_listing_ = 0;
+  std::size_t scans_ = 0;
+  std::size_t learnt_since_listing_ = 0;
   std::size_t reads_ = 0;
 };
 

@@ -89,6 +89,7 @@ class DiskLibrary::State {
   const std::shared_ptr<const Storage> storage;
   std::atomic<std::shared_ptr<const Catalogue>> catalogue;
   std::atomic<bool> awaiting = false;
+  std::atomic<bool> relies = false;
   std::atomic<std::uint64_t> learned = 0;
   Failures failures;
   std::optional<ChunkCache> cache;
@@ -107,6 +108,7 @@ class DiskLibrary::State {
     scan_asked_for_ = false;
     lock.unlock();
     for (const auto& [editions, receipt] : lessons) scanner_->learn(editions);
+    scanner_->rely_on_others(relies);
     scan_due_ = Clock::now() + kLongestFolderScan;
     const auto latest = scanner_->scan();
     scan_due_ = Clock::time_point::max();
@@ -201,6 +203,8 @@ std::unique_ptr<FrameReader> DiskLibrary::open(LectureId lecture, Frame first,
 }
 
 void DiskLibrary::await_cluster() { state_->awaiting = state_->storage != nullptr; }
+
+void DiskLibrary::rely_on_others(bool relies) { state_->relies = relies; }
 
 void DiskLibrary::learn(const Editions& editions, std::uint64_t receipt) {
   state_->learn(editions, receipt);

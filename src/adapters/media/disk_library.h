@@ -62,6 +62,8 @@ class DiskLibrary : public Library, public EditionFollower {
   // For a node that decides who may watch: it knows no lecture until it has learnt from the
   // cluster, as the storage may give descriptions from before a closing.
   void await_cluster();
+  // As CatalogueScanner has it.
+  void rely_on_others(bool relies);
   void learn(const Editions& editions, std::uint64_t receipt) override;
   std::uint64_t learned() const override;
   std::shared_ptr<const Editions> editions() const override;

@@ -13,8 +13,6 @@ class MediaFolder : public Storage {
 
   // Makes the folder and its parts, where they are missing.
   void create() const;
-  // In rising order.
-  std::vector<LectureId> list() const;
   // That any lecture here has ever had.
   LectureId highest_id() const;
   EditionNumber generation() const;
@@ -26,6 +24,7 @@ class MediaFolder : public Storage {
   Changes changed_between(const std::optional<std::string>& earlier,
                           const std::string& later) const override;
   Stamps stamps() const override;
+  std::vector<LectureId> list() const override;
   std::vector<LectureId> claimed() const override;
   Removed removed() const override;
   std::optional<EditionNumber> removal_of(LectureId id) const override;

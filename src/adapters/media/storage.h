@@ -86,6 +86,8 @@ class Storage {
   virtual Changes changed_between(const std::optional<std::string>& earlier,
                                   const std::string& later) const = 0;
   virtual Stamps stamps() const = 0;
+  // The lectures' ids in rising order, where that is much cheaper than stamps().
+  virtual std::vector<LectureId> list() const { return {}; }
   // The ids that were given out, where that shows lectures to be missing from an empty listing.
   virtual std::vector<LectureId> claimed() const { return {}; }
   // Copies of descriptions, where reading them one by one is slow. Any may be old or missing.

@@ -87,7 +87,8 @@ void measure_crossings(Readings& out, const EdgeStats& stats) {
 class EdgeService final : public Service {
  public:
   explicit EdgeService(const Context& context)
-      : loop_(context.loop),
+      : context_(context),
+        loop_(context.loop),
         library_(context.config.library),
         store_(loop_, context.store_seeds()),
         positions_(store_, context.config.platform.stored_issuer()),
@@ -162,6 +163,7 @@ class EdgeService final : public Service {
   }
 
   void describe(Condition& condition) override {
+    library_.rely_on_others(!watches_library());
     if (edge_.viewers() > 0) proxy_.note_visitor();
     condition.trouble = lti_.clocks_differ()
                             ? "refuses launches, as its clock differs from the platform's"
@@ -246,6 +248,16 @@ class EdgeService final : public Service {
   }
 
  private:
+  // The first few edges of each zone do, and tell the other nodes through the director.
+  bool watches_library() const {
+    constexpr int kWatchers = 3;
+    const auto& edges = member_.router().edges();
+    return !member_.joined() ||
+           std::ranges::count_if(edges, [this](const NodeInfo& edge) {
+             return edge.zone == context_.addresses.zone && edge.name < context_.name;
+           }) < kWatchers;
+  }
+
   void serve_viewer(const net::HttpRequest& request, const net::HttpReply& reply) {
     proxy_.note_visitor();
     if (api_.handle(net::EventLoop::now(), request, reply)) return;
@@ -255,6 +267,7 @@ class EdgeService final : public Service {
     reply(net::text_response(404, "no such path"));
   }
 
+  const Context& context_;
   net::EventLoop& loop_;
   media::DiskLibrary library_;
   store::StoreClient store_;

@@ -38,6 +38,7 @@ class StreamService final : public Service {
   }
 
   void describe(Condition& condition) override {
+    library_.rely_on_others(member_.joined());
     condition.trouble = library_.trouble().value_or("");
     condition.has_lectures = !library_.empty();
   }
