@@ -21,6 +21,7 @@ class StreamService final : public Service {
     server_.pack_with([&loop = context.loop](const std::shared_ptr<Shipment>& shipment) {
       loop.compose(shipment->link, std::bind_front(&Shipment::pack, shipment));
     });
+    server_.warm_links();
     context.loop.add(relay_);
     server_.pass_on([this](Time now) { return member_.known_clock(now); });
     server_.keep_zone_reserve(member_);

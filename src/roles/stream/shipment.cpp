@@ -61,6 +61,7 @@ void Shipment::deliver(const Send& send) {
   delivery.clear_refused();
   delivery.clear_starving();
   delivery.clear_shed_share();
+  delivery.clear_padding();
   message_bytes += runs_.size();
   send(std::make_shared<const Parcel>(std::exchange(runs_, {})));
 }

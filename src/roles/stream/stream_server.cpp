@@ -79,6 +79,7 @@ void StreamServer::on_message(Time now, LinkId link, Encoding, std::string_view 
 
 void StreamServer::obey(Time now, Edges::value_type& from) {
   EdgeLink& edge = from.second;
+  if (warms_links_ && edge.sent_micros == 0) edge.warm_up = WarmUp(network_.path(from.first));
   // Orders that were held up must not set their streams back, which would come out of the lead.
   const Duration since_last(orders_.sent_micros() - edge.sent_micros);
   edge.orders_due =
@@ -105,8 +106,8 @@ void StreamServer::obey(Time now, Edges::value_type& from) {
     stream->second.rate =
         stream->second.nominal_rate * (1 + std::clamp(pace.drift(), -kMaxDrift, kMaxDrift));
   }
-  const bool was_asleep = std::exchange(
-      edge.asleep, orders_.may_sleep() && edge.streams.empty() && !edge.way.troubled());
+  const bool was_asleep = std::exchange(edge.asleep, orders_.may_sleep() && edge.streams.empty() &&
+                                                         !edge.way.troubled() && !is_warming(edge));
   if (!edge.asleep) wake(now);
   if (!answer) {
     if (was_asleep || edge.asleep) ship(now, from, describe(now), std::make_shared<Shipment>());
@@ -143,6 +144,7 @@ Time StreamServer::poll(Time now) {
     asleep_ = true;
     return kNever;
   }
+  if (directory_ != nullptr) zone_reserve_.follow(directory_->zone_level());
   if (now >= next_turn()) {
     take_turn(now);
   } else if (asleep_) {
@@ -190,7 +192,9 @@ void StreamServer::ship_to_all(Time now) {
 bool StreamServer::has_news(const EdgeLink& edge, const Delivery& description) const {
   const Delivery& told = edge.told;
   const std::uint64_t room = description.total_millislots();
-  return is_news(description.used_millislots(), told.used_millislots(), room) ||
+  const double reserve_change = description.zone_reserve_share() - told.zone_reserve_share();
+  return std::abs(reserve_change) * kNewsOneIn > 1 ||
+         is_news(description.used_millislots(), told.used_millislots(), room) ||
          is_news(description.promised_millislots(), told.promised_millislots(), room) ||
          is_news(room, told.total_millislots(), room) || description.unready() != told.unready() ||
          description.empty() != told.empty() || description.has_clock_us() != told.has_clock_us() ||
@@ -232,7 +236,6 @@ void StreamServer::end_rest(Time now) {
 void StreamServer::review_room(Time now) {
   debt_.set_rates(room_.link_rate(), work_.bytes, work_.bytes);
   debt_.pay_until(now);
-  if (directory_ != nullptr) zone_reserve_.follow(directory_->zone_level());
   kept_.expire(now);
   for (auto& [link, edge] : edges_) {
     // A congested edge's acknowledgements wait in its own queue, which says nothing of this link.
@@ -447,7 +450,11 @@ void StreamServer::ship(Time now, Edges::value_type& to, const Delivery& descrip
   if (delivery.guarded()) delivery.set_tightest(static_cast<std::uint32_t>(guard(edge)));
   delivery.set_congested(room_.congested(now) || edge.way.congested(now));
   delivery.set_shed_share(std::exchange(edge.shed_share, 0));
-  if (edge.asleep) edge.told = delivery;
+  if (edge.asleep) {
+    edge.told = delivery;
+  } else if (is_warming(edge)) {
+    delivery.mutable_padding()->resize(edge.warm_up.take_bytes(now));
+  }
   packer_(under_way_.emplace_back(std::move(shipment)));
   settle(now);
 }

@@ -14,6 +14,7 @@
 #include "roles/room/link_debt.h"
 #include "roles/room/room.h"
 #include "roles/stream/shipment.h"
+#include "roles/stream/warm_up.h"
 
 namespace convoy {
 
@@ -56,6 +57,8 @@ class StreamServer : public LinkHandler, public Actor {
   void pass_on(Clock clock) { cluster_clock_ = std::move(clock); }
   // `directory` must outlive every later call.
   void keep_zone_reserve(const EdgeDirectory& directory) { directory_ = &directory; }
+  // For a network whose links start slowly, as TCP's do.
+  void warm_links() { warms_links_ = true; }
   // Has each shipment packed, on any thread but in order for each link. By default the server does
   // that itself.
   using Packer = std::function<void(const std::shared_ptr<Shipment>&)>;
@@ -98,6 +101,7 @@ class StreamServer : public LinkHandler, public Actor {
     std::uint64_t promised_millislots = 0;
     bool congested = false;
     double shed_share = 0;  // Not yet told.
+    WarmUp warm_up;
     bool asleep = false;
     stream_link::Delivery told;  // Last, while it was asleep.
   };
@@ -109,6 +113,8 @@ class StreamServer : public LinkHandler, public Actor {
   // To each edge that is awake, or that has news to hear.
   void ship_to_all(Time now);
   bool has_news(const EdgeLink& edge, const stream_link::Delivery& description) const;
+  // Synthetic frames need no window.
+  bool is_warming(const EdgeLink& edge) const { return !edge.warm_up.done() && !library_.empty(); }
   bool can_sleep() const;
   void wake(Time now);
   bool can_rest(Time now) const;
@@ -150,6 +156,7 @@ class StreamServer : public LinkHandler, public Actor {
   int resting_ticks_ = 0;  // So many from `next_tick_` on are left out.
   bool asleep_ = true;     // All its links are, so its turns are a roll call apart.
   bool restless_ = false;  // Something has been pressing since the last turn began.
+  bool warms_links_ = false;
   int opened_this_turn_ = 0;
   StreamServerStats stats_;
 };

@@ -53,6 +53,20 @@ TEST_F(Distance, ASlowAnswerStillCountsAfterASecondServerWasAsked) {
   EXPECT_EQ(streams_served(), 1U);
 }
 
+TEST_F(Distance, OnlyADistantLinkIsWarmedAndOnlyOnce) {
+  world.host("far").set_distance(40ms);
+  for (const char* name : {"far", "near"}) {
+    add_server(name, library, 100);
+    servers.at(name).warm_links();
+  }
+  start(0);
+  world.run_for(3s);
+  EXPECT_GT(world.host("far").bytes_sent(), 900'000U);
+  world.run_for(20s);
+  EXPECT_LT(world.host("far").bytes_sent(), 1'100'000U);
+  EXPECT_LT(world.host("near").bytes_sent(), 10'000U);
+}
+
 TEST_F(Distance, AStreamKeepsItsWholeLead) {
   start_at(200ms, 1);
   const Client& client = play(0);
