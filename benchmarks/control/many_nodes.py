@@ -14,6 +14,7 @@ from typing import Any
 
 PORT = 7400
 ADMIN_PORT = PORT + 1000
+WAVE = 20
 
 
 class Cluster:
@@ -66,11 +67,24 @@ class Cluster:
         etcd += [f"--listen-client-urls={client}", f"--advertise-client-urls={client}"]
         etcd += [f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"]
         self.spawn("etcd", etcd)
-        for name in self.names:
-            role = name.split("-")[0]
+        # Nodes that share a few cores and start all at once starve the store and the director.
+        for role in ("director", "store", "stream", "edge"):
+            names = self.of_role(role)
+            for first in range(0, len(names), WAVE):
+                self.start_wave(role, names[first : first + WAVE])
+
+    def start_wave(self, role: str, names: list[str]) -> None:
+        for name in names:
             words = [str(self.convoy), role, f"--name={name}", f"--config={self.config}"]
             words += [f"--listen={self.hosts[name]}:{PORT}"]
             self.spawn(name, words + [f"--data={name}"] * (role == "store"))
+        seconds_until(lambda: all(map(self.is_ready, reversed(names))))
+
+    def is_ready(self, name: str) -> bool:
+        try:
+            return bool(self.stats(name)["ready"])
+        except OSError:
+            return False
 
     def get(self, name: str, port: int, path: str, token: str) -> Any:
         url = f"http://{self.hosts[name]}:{port}{path}"

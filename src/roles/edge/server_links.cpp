@@ -354,9 +354,10 @@ void ServerLinks::tend(Time now, Server& server, std::uint64_t promised) {
     review_reserve(now);
     lose(now, server, "it left the map");
   } else if (server.answering && now >= server.next_beat) {
-    // The server adds up the promises of several edges.
-    const bool news = is_news(share_of(promised, server), server.promised_by_this_edge,
-                              server.total_millislots / kEdgesPerServer);
+    const std::uint64_t share = share_of(promised, server);
+    // The server adds up the promises of several edges, and must keep none that has ended.
+    const bool news = is_news(share, server.promised_by_this_edge,
+                              share == 0 ? 0 : server.total_millislots / kEdgesPerServer);
     if (!server.asleep || is_needed(server) || news) send_orders(now, server);
   }
 }
