@@ -50,7 +50,7 @@ write_config() {
     [[ $zone == - ]] || echo "zone = \"$zone\""
   done <<<"$processes"
   awk '$6 != "-" && !seen[$6]++ { print $6 }' <<<"$processes" | while read -r zone; do
-    printf '\n[zones.%s]\nnetworks = [%s]\n' "$zone" "$(networks "$zone")"
+    printf '\n[zones.%s]\nnetworks = [%s]\netcd = [%s]\n' "$zone" "$(networks "$zone")" "$(addresses etcd "$zone")"
   done
 }
 

@@ -61,6 +61,13 @@ void lay_out(LocalCluster& cluster, const BenchOptions& options, const Sizing& s
     config.nodes.at(servers[i]).capacity = sizing.slots[i];
   }
   const ZonePlan& zones = options.demand.zones;
+  for (int zone = 1; zone <= zones.with_central(); ++zone)
+    config.zones.try_emplace(zone_name(zone));
+  for (const std::string& member : cluster.probe().names("etcd")) {
+    if (const int zone = cluster.zone_of(member); zone > 0) {
+      config.zones.at(zone_name(zone)).etcd.push_back(cluster.probe().address_of(member));
+    }
+  }
   for (int zone = 1; zones.lists_networks() && zone <= zones.count; ++zone) {
     config.zones[zone_name(zone)].networks = {emulator::network_of_students(zone)};
   }
