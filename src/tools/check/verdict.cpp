@@ -104,12 +104,14 @@ bool lost_edge(const Outage& outage, std::span<const Fault> faults, Duration tim
   });
 }
 
-// A freeze or a wait may begin a moment before the failure that prolongs it.
-void add_waits(const Findings& findings, std::map<Duration, Aftermath>& aftermaths) {
+// Those that began from a moment before a failure, until its end or the next failure.
+void add_waits(const Findings& findings, std::span<const Fault> faults,
+               std::map<Duration, Aftermath>& aftermaths) {
   Duration to = Duration::max() / 2;
   for (auto each = aftermaths.rbegin(); each != aftermaths.rend(); ++each) {
     auto& [time, aftermath] = *each;
     const Duration from = std::chrono::floor<std::chrono::seconds>(time - kInFlight);
+    to = std::min(to, std::ranges::find(faults, time, &Fault::at)->until);
     aftermath.longest_freeze = Duration(findings.freezes.max(from, to));
     aftermath.saved_again = std::max(Duration(findings.slow_saves.max(from, to)), time) - time;
     to = from - 1us;
@@ -169,7 +171,7 @@ Verdict judge(const Findings& findings, std::span<const Fault> faults) {
   }
   for (const Outage& outage : findings.outages) judge_outage(outage, faults, verdict);
   for (const Fault& fault : faults) verdict.aftermaths.try_emplace(fault.at);
-  add_waits(findings, verdict.aftermaths);
+  add_waits(findings, faults, verdict.aftermaths);
   sort_by_time(verdict.examples);
   return verdict;
 }

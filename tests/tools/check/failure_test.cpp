@@ -83,6 +83,8 @@ TEST_F(Failure, IsFollowedUntilSavesAreAcknowledgedAgain) {
   const Verdict result = verdict({edge, later});
   EXPECT_EQ(result.aftermaths.at(edge.at).saved_again, 12s);
   EXPECT_EQ(result.aftermaths.at(later.at).saved_again, 0s);
+  const Fault over{.role = "director", .node = "director-1", .at = 5s, .until = 10s};
+  EXPECT_EQ(verdict({over}).aftermaths.at(5s).saved_again, 0s);
 }
 
 TEST_F(Failure, ARefusalIsCountedInItsSecond) {
