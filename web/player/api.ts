@@ -195,7 +195,9 @@ export class Api {
   /** For a page that has been given no route. */
   async findEdges(): Promise<void> {
     if (this.knowsEdges) return;
-    const map = await this.json<{ edges: { address: string }[] }>("map?few=1").catch(() => undefined);
+    const map = await this.json<{ edges: { address: string }[] }>("map?few=1").catch(
+      () => undefined,
+    );
     if (map) this.learnEdges(map.edges.map(({ address }) => address));
   }
 

@@ -95,7 +95,13 @@ export class Routes {
    * `unheard` tries one fallback in each round. One that is `fleeing` from its edge may have a shelter
    * to ask first.
    */
-  choices(frame: number, speed: number, present?: string, unheard = false, fleeing = false): Choices {
+  choices(
+    frame: number,
+    speed: number,
+    present?: string,
+    unheard = false,
+    fleeing = false,
+  ): Choices {
     const now = this.environment.now();
     const { route, received } = this.bySpeed.get(speed) ?? { route: this.latest, received: now };
     let routed = edgesFor(route, frame, now - received);
