@@ -15,8 +15,8 @@ std::size_t size_of(const wire::Route& route) {
 constexpr int kViewers = 900;
 
 // Returns how many viewers are still on the wrong edge 10 s after the last seek.
-std::size_t seek_far_and_crash(std::uint32_t seed) {
-  Shape shape{.edges = 64, .stream_servers = 12, .slots = 200};
+std::size_t seek_far_and_crash(std::uint32_t seed, bool lists_owners) {
+  Shape shape{.edges = 64, .stream_servers = 12, .slots = 200, .unlike_edge_names = !lists_owners};
   shape.edge.capacity = 28;
   Simulation simulation(seed, shape);
   Cluster& cluster = simulation.cluster();
@@ -51,7 +51,11 @@ std::size_t seek_far_and_crash(std::uint32_t seed) {
   for (EdgeNode& node : cluster.edges) {
     EXPECT_LE(size_of(node->member.route(node.host().now(), {}, kSyntheticFrames)), kMaxRouteBytes);
   }
-  EXPECT_GT(misplaced_viewers(), kViewers / 30);
+  if (lists_owners) {
+    EXPECT_LT(misplaced_viewers(), kViewers / 30);
+  } else {
+    EXPECT_GT(misplaced_viewers(), kViewers / 30);
+  }
   simulation.run_until(90s);
   const std::size_t misplaced = misplaced_viewers();
   cluster.kill(cluster.busiest_edge());
@@ -65,11 +69,15 @@ std::size_t seek_far_and_crash(std::uint32_t seed) {
 TEST(LongRoute, FarSeeksFindTheirEdgesAndACrashHarmsNobody) {
   std::vector<std::future<std::size_t>> runs;
   for (const std::uint32_t seed : {kSeed, kSeed + 1, kSeed + 2}) {
-    runs.push_back(std::async(std::launch::async, seek_far_and_crash, seed));
+    runs.push_back(std::async(std::launch::async, seek_far_and_crash, seed, false));
   }
   std::size_t misplaced = 0;
   for (auto& run : runs) misplaced += run.get();
   EXPECT_LT(misplaced, runs.size() * kViewers / 60);
+}
+
+TEST(LongRoute, AListOfOwnersLeadsFarSeeksStraightThere) {
+  seek_far_and_crash(kSeed, /*lists_owners=*/true);
 }
 
 }  // namespace

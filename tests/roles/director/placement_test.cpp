@@ -142,8 +142,8 @@ TEST(Placement, LeavesRoomForAnyEdgesViewers) {
   }
 }
 
-AudienceModel night_in_zones(int edges, std::uint64_t seed) {
-  AudienceModel model(edges, kCapacity, kParty, seed, /*zones=*/3);
+AudienceModel night_in_zones(int edges, std::uint64_t seed, int zones = 3) {
+  AudienceModel model(edges, kCapacity, kParty, seed, zones);
   const double viewers = edges * kCapacity * 0.55;
   for (int second = 0; second < 100; ++second) {
     model.add_catalogue(viewers * 0.75 / 100);
@@ -162,6 +162,15 @@ TEST(Placement, LeavesRoomForAnyZonesViewers) {
       EXPECT_LE(model.fullest_edge(), 1.0) << "zone " << zone << " of " << edges << " edges";
     }
   }
+}
+
+TEST(Placement, NamedHeirsMoveFewerStandbysThanHashedOnes) {
+  const auto moved = [](int zones) {
+    AudienceModel model = night_in_zones(12, 1, zones);
+    model.run(300);
+    return model.totals.standbys_moved;
+  };
+  EXPECT_LT(moved(3), moved(0));
 }
 
 TEST(Placement, GathersAShrinkingAudienceAndThenForgetsIt) {

@@ -4,6 +4,8 @@
 
 #include "base/core/invariant.h"
 
+#include "protocol/routing/hashing.h"
+
 namespace convoy::testing {
 namespace {
 
@@ -46,7 +48,8 @@ Cluster::Cluster(World& world, const Shape& shape)
   for (const Address& name : setting_.directors) start_next(directors, name);
   for (const Address& name : names("stream", 0, shape.stream_servers))
     start_next(stream_servers, name);
-  for (const Address& name : names("edge", 0, shape.edges)) {
+  for (Address& name : names("edge", 0, shape.edges)) {
+    if (shape.unlike_edge_names) name += fmt::format("-{}", hash_name(name));
     start_next(edges, name);
     world.host(shape.proxy ? "proxy" : name).machine().set_handshake_time(shape.handshake);
   }
