@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/core/invariant.h"
-
 #include "protocol/routing/hashing.h"
 
 namespace convoy::testing {
