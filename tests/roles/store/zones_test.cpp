@@ -120,6 +120,19 @@ TEST(StoreZones, NothingWaitsForAZoneThatIsKilledFrozenOrCutOff) {
   }
 }
 
+TEST(StoreZones, NothingWaitsForARollingRestart) {
+  for (std::uint32_t seed = 0; seed < 10; ++seed) {
+    Zoned cluster("nswns", seed);
+    cluster.set_round_trip(40ms, kFive[seed % 3]);
+    for (const Address& address : kFive) {
+      cluster.node(address).stop();
+      EXPECT_LT(cluster.slowest_in(1ms + seed * 200ms) / 1ms, 200) << seed << address;
+      cluster.node(address).start();
+      ASSERT_TRUE(cluster.run_until_ready({address}));
+    }
+  }
+}
+
 // Before the loss, only one other replica takes the saves. It dies as soon as the two serve again.
 TEST(StoreZones, ADistantZoneReturnsWithAnyMixOfOldAndEmptyDisks) {
   for (std::uint32_t seed = 0; seed < 12; ++seed) {
