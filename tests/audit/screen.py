@@ -63,6 +63,9 @@ class Screen:
             self.act(time, kind, values)
         elif kind == "refused":
             self.refuse(time, values[0], int(values[1]) / 1e6)
+        elif kind == "called" and self.retry:
+            refused, wait = self.retry
+            self.retry = (refused, min(wait, time - refused))
         elif kind == "rewound" and self.due is not None:
             self.due = min(self.due, int(values[0]))
             self.stood[self.due] = self.played

@@ -78,6 +78,7 @@ HONEST: dict[str, tuple[Record, History]] = {
     "a seek while paused": (s.seeking_while_paused(), CALM),
     "a save on an edge that is still down": (s.saving_while_paused(2.9), IDLE_EDGE),
     "a retry": (s.retrying(), CALM),
+    "a retry that an edge called for": (added(s.retrying(retry=17.9), event(17.8, "called")), CALM),
     "a refused seek": (s.refused_seek(), CALM),
     "two refused seeks": (s.refused_twice(), CALM),
     "twice the speed": (s.faster(), CALM),
@@ -123,6 +124,7 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (changed(s.retrying(), "refused", 0, "unreachable", 200), CALM, "start: neither a frame"),
     # Retries
     (s.retrying(retry=17.5), CALM, "retry: told 1.00 s, and waited 0.49 s"),
+    (added(s.retrying(retry=17.5), event(16, "called")), CALM, "retry: told 1.00 s"),
     (without(s.retrying(), "", 18), CALM, "retry: told 1.00 s, and waited 13.99 s"),
     (s.left_out([16 + n / 10 for n in range(9)]), SCARCITY, "retry: "),
     # Recovery

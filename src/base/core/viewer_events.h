@@ -41,6 +41,7 @@ class ViewerEvents {
                            Duration /*round_trip*/) {}
   // An edge offers a move, and the player goes over to the new edge.
   virtual void on_handover_offered(Time) {}
+  virtual void on_called(Time) {}  // An edge has ended the wait after a refusal.
   virtual void on_handover_completed(Time) {}
 
   // The socket's run ends because the player asked for that.

@@ -59,6 +59,11 @@ void Recorder::on_speed(Time now, SpeedPercent speed) {
   next_.on_speed(now, speed);
 }
 
+void Recorder::on_called(Time now) {
+  write(now, "called");
+  next_.on_called(now);
+}
+
 void Recorder::on_speed_deferred(Time now, SpeedPercent speed) {
   write(now, "speed_deferred", speed);
   next_.on_speed_deferred(now, speed);

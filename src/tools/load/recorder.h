@@ -28,6 +28,7 @@ class Recorder final : public ViewerEvents {
   void on_answered(Time now, std::string_view edge, Time opened, Duration round_trip) override {
     next_.on_answered(now, edge, opened, round_trip);
   }
+  void on_called(Time now) override;
   void on_handover_offered(Time now) override { next_.on_handover_offered(now); }
   void on_handover_completed(Time now) override { next_.on_handover_completed(now); }
   void on_feed_halted(Time now) override;
