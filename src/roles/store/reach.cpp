@@ -24,12 +24,18 @@ bool Reach::reaches(Time now, std::size_t shard) const {
   return shards_[shard].asked >= now - shards_[shard].usual_wait - kOutOfReach;
 }
 
+// One that was last heard before another's return may never have served beside it.
 bool Reach::held_up(Time now, std::size_t shard) const {
-  const Seats serving = lately_serving(now, shard);
-  const Seats redialled = seats_where(layout_.shards[shard], [&](const Member& member) {
-    return caller_.seen(member.address).redialled >= now - kOutOfReach;
+  Time first_redial = kNever;
+  for (const Member& member : layout_.shards[shard]) {
+    const Time redialled = caller_.seen(member.address).redialled;
+    if (redialled >= now - kOutOfReach) first_redial = std::min(first_redial, redialled);
+  }
+  const Seats heard_since = seats_where(layout_.shards[shard], [&](const Member& member) {
+    const Caller::Sighting& seen = caller_.seen(member.address);
+    return std::max(seen.last_serving, seen.redialled) >= first_redial;
   });
-  return is_quorum(layout_.shards[shard], serving) && (serving & redialled).any();
+  return is_quorum(layout_.shards[shard], lately_serving(now, shard) & heard_since);
 }
 
 Seats Reach::lately_serving(Time now, std::size_t shard) const {
