@@ -25,8 +25,54 @@ A trace of each link's queue showed why. The guard closed at 0.2 s of backlog an
 - The third and fourth rows ran with refused players saving twice as often, which proved needless.
 
 **Left.** Everyone on such a link loses the rate, and up to four newcomers had their first frame after 500 to 570 ms. A lone edge whose link falls to 15%, or a rush of a whole link each second, still acknowledges saves late:
-players dial anew faster than a connection can show its backlog. In a real outage of the store within 10 s of a backlog, victims wait for the store, or find another edge, where they would have gone back.
+players dial anew faster than a connection can show its backlog.
 
 **Left, on a link that is really halved.** With 1,200 viewers on a lone edge, the audit's `letting-go` failed in six runs of six. Players dial anew for 9 s or more, and in one run to the end,
 and a few get no more frames without being let go. Before these changes two runs were calm after 5 s, and failed only by keeping 1 to 3% too few.
 The cause is not traced. It stayed without the move of the schedules, and without the two rules for victims and older viewers, in two runs each.
+
+## The store says whether a save was held up
+
+The 10 s of doubt after a backlog were a guess. In a real outage of the store they stalled 27 victims for 6.4 s, and sent one back too late.
+A timeout now passes for the edge's own doing in two cases: its backlog is there at that moment, or a quorum of replicas has just said that it serves, some over links that had to be dialled anew.
+With only the first, 19 and 40 viewers went back in the two simulated collapses, and with both none did. On a really shaped link the victims went on in 1.3 s, and a collapse to 15% sent nobody back (one run each).
+In the first of those runs 10 viewers who had been let go went back too, as the store had failed before their next save.
+
+The first version counted any replica that had served in the last second, and so took two that served in turn for a quorum.
+
+## The halved link, traced
+
+We read the shaper's, the kernel's and the edge's counters each second, in `letting-go` at `--scale 0.4`.
+
+- **Too few stayed by a mistake.** The 40% was taken of those who were on a stream, while hundreds were dialling anew. It kept 423 of 1,531. It is now taken of the most that flowed, and keeps about 530.
+- **The link stayed full of old frames.** By the verdict the sockets held about 5.5 MB, two seconds of the link, much of it in connections that players had left. Those who stayed left it a tenth to a quarter to drain with.
+- **Recoveries escaped the pause**, as their streams were new.
+- **Two new routes to everybody took 1.3 MB**, and two thirds of that went to viewers who had been let go.
+- **The audit's link is 46% or 53% of the flow**, by how many of the class's messages fall into its measurement. We left that.
+
+| Build | Wider link: full until second | Narrower link |
+|---|---|---|
+| Before | 27, and too few stayed | 34, with TCP's usual timeout of 200 ms |
+| The 40% of what flowed | 29 | |
+| And twice the pause | 28 | |
+| And recoveries wait too, with routes put off for 6 s, but the single pause | | Past 32; two more runs were kept |
+| And a pause of 3 s | 26 | 28, with five slow windows later; past 32 at `--scale 0.3` |
+
+We guessed that the timeout of 60 ms filled the link with repeats. With 200 ms it was no better.
+Resetting a connection that its player has replaced was far worse: it hid the backlog, and no verdict came for over 10 s.
+
+## Victims who went back alone
+
+A player named its place once, when it was interrupted, and the edge chose who goes back a second later. Those with just over a second of video were not chosen, stalled, and went back by themselves.
+A player now names its place again if its video runs that low while the save is unanswered. In the audit's `quorum`, all 467 went back together, and 17 streams stayed 17.
+The price is that some go back who had up to 2 s of video, and might have played on.
+
+## Other leftovers of admission
+
+**A full buffer.** A stream that runs 1% fast took playing viewers off it at 80% of their buffer, with no booking. With 10 s buffers and a reserve of one slot, 108 viewers had 64 violations within a minute, and stalls of 40 s.
+They now stay until the whole buffer is ahead, which with the default takes over three hours at 1%.
+
+**One costly second.** Letting no reading more than double the price passed its test. But 7 of 30 random shortages then failed, all on stream servers' cores, where none had. It is in `experiments/clipped_readings`.
+
+**Slides.** The seeded simulation, with the real edge and 2,000 viewers, took 93.4 streams where `convoy sim` took 90.2. With no key frames it took 91.5, and on 10 Gbit/s 91.0. So the limit on a class explains about 2%.
+Real programs still took 1.22 times the simulator's. The rest is not traced.
