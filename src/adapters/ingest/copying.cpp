@@ -71,6 +71,21 @@ Copies store_hollow(const ReadRange& read, const Unpacked& unpacked, const fs::p
   return copies;
 }
 
+struct NotDue : std::exception {};
+
+// It may have been edited meanwhile, or another studio may have been quicker. Nothing is written
+// then, as an edition with no new copies is a new revision.
+void keep_if_due(const Storage& storage, const Lecture& lecture, const Storage::Draft& draft,
+                 const Copies& copies) try {
+  storage.change(lecture.id, draft, [&](Lecture& latest) {
+    const bool fit = latest.downloads == lecture.downloads && latest.cut() == lecture.cut();
+    if (!fit || !copies_are_due(latest)) throw NotDue();
+    latest.copies = copies;
+  });
+} catch (const NotDue&) {
+  return;
+}
+
 }  // namespace
 
 bool copies_are_due(const Lecture& lecture) {
@@ -103,11 +118,7 @@ bool update_copies(const Storage& storage, const Lecture& lecture, const fs::pat
     mux();
     copies = store_hollow(read, unpacked, draft.path());
   }
-  // It may have been edited meanwhile, or another studio may have been quicker.
-  storage.change(lecture.id, draft, [&](Lecture& latest) {
-    const bool fit = latest.downloads == lecture.downloads && latest.cut() == lecture.cut();
-    if (fit && copies_are_due(latest)) latest.copies = copies;
-  });
+  keep_if_due(storage, lecture, draft, copies);
   return true;
 }
 
