@@ -54,3 +54,26 @@ for 1,000 nodes. It saw a killed edge within 0.67 s and a frozen one within 1.95
 
 The first test of far seeks found 863 of 900 viewers on the wrong edge, for ever. The fault was the test's:
 it asked each edge with the world's clock, and every simulated host has a clock of its own.
+
+## A list of owners
+
+At a million viewers the busy lecture has over 600 bands, and 60% of forward skips missed. The table above rejects a table of edges because of the names' bytes.
+But a cluster's addresses differ in only a few letters. With their common ends written once, a band takes about 8 bytes where it took 50.
+
+| | Bands alone | With a list of owners |
+|---|---|---|
+| Forward skips that miss, at a million viewers (modelled) | 60% | 28% |
+| The night's new lecture alone on 300 edges of capacity 90, from 700 to 1,000 s: streams (simulated) | 2,461 | 2,069 |
+| Its handovers | 7,489 | 5,882 |
+
+A tenth of the backward skips still miss. A player that does not read the list is served by its own edge and then handed over, so the list is used only where it names twice as many bands.
+We did not raise the 2 KB, which the protocol states, nor hand a missed seek over sooner, which would save 3 s of about 10.
+
+At that size an edge's route takes 1 ms to make, and `/v1/map` has 465 KB and takes 32 ms. Each catalogue page asked for the map, to learn a few addresses. It now asks for just those,
+and the whole is written once for each change.
+
+## A night's handovers
+
+Two whole nights had 892 and 2,178 handovers, and three later ones 2,651 to 3,171. On 31 edges of that capacity, with one lost, the simulator gives 2,293 and 2,398 for the first two seeds,
+and 1,066 for the second with no loss. So the seed is not the cause, over half come from the lost edge, and 892 is the odd figure. The rules for moves did not change between the two nights.
+Those for shares and for halving did, and we did not run them apart.
