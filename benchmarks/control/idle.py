@@ -22,6 +22,7 @@ from many_nodes import Cluster
 
 ROLES = ("director", "store", "edge", "stream")
 IDLE_SECONDS = 10
+PARTS = 4  # Processes of players.
 ARRIVAL_SECONDS = 30
 BETWEEN_FAULTS = 6
 UNTIL = ARRIVAL_SECONDS + 5 * BETWEEN_FAULTS
@@ -71,8 +72,11 @@ def write_trace(cluster: Cluster, viewers: int, seed: int) -> None:
 
 def carry_viewers(cluster: Cluster, leader: str, kind: str, seed: int) -> bool:
     start = int(time.time()) + 3
-    load = [str(cluster.convoy), "load", "--trace=trace.csv", f"--config={cluster.config}", "--threads=4"]
-    cluster.spawn("load", [*load, f"--start={start}", f"--until={UNTIL}", "--save=part.json"])
+    load = [str(cluster.convoy), "load", "--trace=trace.csv", f"--config={cluster.config}", "--threads=1"]
+    load += [f"--start={start}", f"--until={UNTIL}"]
+    parts = [f"load-{n}" for n in range(1, PARTS + 1)]
+    for n, part in enumerate(parts, 1):
+        cluster.spawn(part, [*load, f"--part={n}/{PARTS}", f"--save={part}"])
     faults: list[str] = []
 
     def fail(turn: int, names: list[str]) -> None:
@@ -89,8 +93,9 @@ def carry_viewers(cluster: Cluster, leader: str, kind: str, seed: int) -> bool:
     fail(1, [leader])
     fail(2, [busiest])
     fail(3, random.Random(seed).sample(servers, len(servers) // 10))
-    cluster.processes["load"].wait(timeout=UNTIL)
-    words = [str(cluster.convoy), "report", "part.json", "--json", *faults]
+    for part in parts:
+        cluster.processes[part].wait(timeout=UNTIL)
+    words = [str(cluster.convoy), "report", *parts, "--json", *faults]
     judged = subprocess.run(words, cwd=cluster.folder, stdout=subprocess.PIPE, check=False)
     (cluster.folder / "report.json").write_bytes(judged.stdout)
     report = json.loads(judged.stdout)
