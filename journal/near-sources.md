@@ -1,0 +1,42 @@
+# Near and distant stream servers
+
+## Distance
+
+With slots to spare, 0.4.0 refused real video when its stream servers were 80 ms away, and small frames at 120 ms.
+Each of the first three rows has a test in virtual time that fails without its change. They were not timed apart on real programs.
+
+| Cause | Change |
+|---|---|
+| After the store's read, a server was left 50 ms, less than its round trip | It gets its round trip too, unless the player gave less time |
+| Asking a second server withdrew the first, whose answer was often on its way | They race, which holds two slots for a moment |
+| A pace order and the frames that it brings took a round trip out of the lead | The order names the position a round trip later |
+| A new TCP link needs five or six round trips for its first lead-in | A link of over 20 ms is first sent 1 MB of padding, in doubling steps |
+
+One run each, with four edges, six stream servers and ten starts a second, through `convoy net`:
+
+| | Starts | Refused | Violations | First frame: median, p99, maximum, ms |
+|---|---|---|---|---|
+| 128-byte frames, servers and store 120 ms away | 947 | 0 | 0 | 132, 264, 413 |
+| Stored video of 1.4 Mbit/s, servers 80 ms away, no padding | 522 | 3, in the first second | 0 | 121, 281, 471 |
+| The same with padding | 522 | 0 | 0 | 109, 210, 274 |
+
+**The aim of 150 ms at p99.9 is missed.** We did not trace the slow starts that are left. BBR holds a busy link to four packets for 200 ms in every 10 s, which would fit.
+We had expected that to cause the refusals too, and it was the cold window.
+
+Silence is no round trip, so the 820 ms after which a server is given up stay as they were.
+
+## Zones
+
+A subset now follows the old rule twice, inside the zone and outside it. One subset over all servers would leave an edge of a small zone one or two near ones.
+That doubles the links, and those to other zones [sleep](sleeping-links.md).
+
+We first meant to let a stream stay where it was opened. But the streams that last longest have the largest audiences, and would be victims of two zones' failures.
+So they come home as in a drain, once newcomers have a sixteenth of the zone's slots left. With no such margin, each move would send the next newcomer away.
+
+## Sharing a bucket's lectures out
+
+An edge chose by hash among the servers in the lowest step of 20% of load. As a cluster fills, servers wait at a step's end while the last few take every lecture.
+Now the hash decides among all that are under 1.25 times the mean load, or under 20%. A busy lecture takes its server to that bound, and then goes on to the next.
+
+In virtual time, 600 starts of 100 lectures on eight servers made 174 copies before, and 134 now. It was not measured with a real bucket.
+Edges with different subsets may still prefer different servers for one lecture.
