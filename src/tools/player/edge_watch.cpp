@@ -59,6 +59,8 @@ void EdgeWatch::on_save_answered(Time now, std::uint64_t sequence) {
 void EdgeWatch::expect_first_frame(Time now, Time due, Time answer_by) {
   using timing::kHedge;
   admitted_ = now;
+  // The edge hears, and may have only just woken to find the save.
+  if (save_sent_ != kNever) save_sent_ = now;
   first_frame_due_ = doubts_in_a_row_ == 0 ? due : kNever;
   if (first_frame_due_ == kNever) return;
   // It shares what is left of the action's time with a rival, unless none could answer in that.

@@ -84,7 +84,8 @@ void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeCh
   if (play_.reason != wire::PlayReason::kHandover) context_.events.on_asked(now, edge);
   const bool over_present = present != nullptr && present->address() == edge;
   std::unique_ptr<EdgeLink> link = over_present ? nullptr : kept.take(edge);
-  const Duration way = over_present || link ? context_.round_trip : context_.handshake_time();
+  // A kept link may have opened in one round trip, which then passes for two.
+  const Duration way = over_present ? context_.round_trip : context_.handshake_time();
   // Once the promise is lost, a hasty refusal would only cost another round.
   play_.within = now < answer_by_
                      ? std::clamp<Duration>(answer_by_ - now - way, 0s, wire::kLongestAnswer)

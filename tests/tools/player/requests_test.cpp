@@ -237,6 +237,17 @@ TEST_F(Requests, AnOpenConnectionTakesNoHandshakeFromTheEdgesTime) {
   EXPECT_EQ(a.plays.back().within, 300ms);
 }
 
+TEST_F(Requests, ARivalOnAKeptConnectionIsLeftTimeForItsAnswerToComeBack) {
+  make_distant_player();
+  a.host.freeze();
+  player->play(now(), 7, std::nullopt);
+  while (b.plays.empty()) wait();
+  b.refuse(wire::RefusalReason::kNoQuorum);
+  while (b.plays.size() == 1) wait();
+  // It is asked 220 ms after the first edge, and the round trip is 80 ms.
+  EXPECT_LE(b.plays.back().within, promise::kStart - 300ms);
+}
+
 TEST_F(Requests, ARefusedPlayAsksAgainByANewRoute) {
   bands = {{0, {"a"}}};
   make_player();

@@ -109,7 +109,8 @@ export class Request {
     const open = dialled ? kept.take(edge) : present;
     // A page that was busy as it loaded guesses a long handshake, which must not cost it the start.
     const handshake = started || routes.timed ? routes.handshake : 0;
-    const way = open || this.environment.isOpen?.(edge) ? routes.roundTrip : handshake;
+    // A kept connection may have opened in one round trip, which then passes for two.
+    const way = !dialled || this.environment.isOpen?.(edge) ? routes.roundTrip : handshake;
     const left = Math.max(Math.round(this.refuseAt - now - way), 0);
     // Once the promise is lost, a hasty refusal would only cost another round.
     const within_ms =
