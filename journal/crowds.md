@@ -52,7 +52,32 @@ The aim is 2 s plus 1.5 times the handshakes. We take [800 µs for both sides of
 Edges spent four cores refusing players before they had a stream server, as each player tried all four. Now the first such refusal after an outage ends the round.
 We did not time that by itself. Looking every 1 to 2 s broke a test's limit on dials, so it is 1.5 to 2 s.
 
-On 32 idle cores, at 98f01527, it was worse: the last played after 18.4 s, where the limit is 2.75 s, and players opened 1.13 million connections. So a lack of cores is not the cause. We have not traced it.
+On 32 idle cores, at 98f01527, it was worse: the last played after 18.4 s, where the limit is 2.75 s, and players opened 1.13 million connections. So a lack of cores is not the cause.
+
+### The trace
+
+We gave the benchmark a timeline. Most played within 2.5 s, and the rest then waited beside idle edges. **The million dials were a false lead:** they are as many now, as nearly all meet a closed port during the outage.
+
+1. A young edge charged the cost of admitting 1,500 a second to its few viewers. Its room fell to between 15 and 1,500, where it has over 5,000.
+2. It spaces retries by how many wait, so the thousands whom it refused were told to wait for many seconds.
+3. An edge with no map named itself as the only one, and drew every player to it. That was our first guess, and mending it alone gained nothing.
+
+| 20,000 viewers on 32 cores | The last plays after, s | Refusals for the processor |
+|---|---|---|
+| Before | 14.0, 6.4, 11.8 | 4,000 to 12,700 |
+| An edge with no map names none | 18.6, 2.15, 15.1 | 1,700 to 21,300 |
+| And the edge calls the refused back | 2.17, 2.16, 2.16 | 650 to 1,600 |
+| **And up to 400 µs for each request is charged to no viewer** | 2.14, 2.14, 2.16 | 0 |
+
+No run lost the rate. The host was quieter for the last two rows: its processors waited 0.3 to 3 s in a run, against 2 to 150 s. The floor is the players' look every 2 s, and their gathering.
+
+With `--viewers 10000 --late 10` on six cores, one edge has the crowd to itself for 10 s. The last played 19.9 s after the others were ready, and now does after 0.5 s, in one run each. That edge took nearly all of them.
+
+**Whom to call.** An edge cannot know where room has appeared, so it calls twice as many as have left its list in the last 100 ms. We did not build a cap on the wait, as a refused victim's round costs three handshakes.
+Viewers who are let go for want of slots are not called, and may wait 5 s. While requests pour in, a node's price can fall and cannot rise, which leaves it to the check on its backlog.
+
+**Eight cores still miss**, with 9.2 and 8.0 s for a limit of 5 s, and thousands lose the rate. They break promises before the fault, as the crowd arrives. Afterwards the frames of those who are back leave time for 1,600 handshakes a second,
+and standbys and 6,000 handovers compete for that. The second run also finished dialled handshakes before it began more, which we dropped, as it showed no clear gain. Holding handovers back in a crowd was not tried.
 
 ## A third of the edges
 
@@ -63,3 +88,8 @@ A run† on three cores took 6.9 s, and had 1,057 late starts too.
 
 `victims.py` on a slice of release night, on six cores, in turns: 0.4.0 took 728, 962 and 1,002 µs of the edges' time, and `8959d9c3` took 625, 460 and 503.
 That is 59% in all, for an aim of half. The figure includes the frames of those who recovered sooner.
+
+A profile then showed two things. Handshakes were a third of it, as an edge's first 200 viewers were never asked for a standby. And decoding a victim's holds, and sorting them into the brake, took over a quarter.
+Now a renewed pass asks for a standby, Boost.JSON decodes into a buffer on the stack, and a hold is replaced in its place. In one profile each, the handshake threads fell from 175 to 25 µs a victim, and the rest from 394 to 233.
+
+On a new slice, in turns, 0.4.0 took 1,073, 943 and 930 µs, and this version 343, 486 and 294. **That is 38%.** The aim of a quarter is missed. Opening victims' streams in larger batches was not tried.
