@@ -121,5 +121,20 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values("stream", "edge", "store", "director", "etcd")),
     [](const auto& test) { return std::get<0>(test.param) + "_" + std::get<1>(test.param); });
 
+TEST_F(Bench, AKilledZoneTakesEveryRoleWithItAndBreaksNoPromise) {
+  const json report = clean_run({"--zones", "3", "--fault", "5.5:kill:zone"});
+  std::set<std::string> roles;
+  for (const json& fault : report.at("run").at("faults")) roles.insert(fault.at("role"));
+  EXPECT_THAT(roles, testing::ElementsAre("director", "edge", "etcd", "store", "stream"));
+  EXPECT_GT(report.at("recovery_ms").at("viewers"), 0);
+}
+
+TEST_F(Bench, ListedStudentsUseTheirOwnZoneUntilItIsCutOff) {
+  const json report = clean_run({"--tls", "--zones", "3", "--students", "2,1,1", "--round-trip",
+                                 "10", "--fault", "7.5:cut:zone", "--to", "7"});
+  EXPECT_GT(report.at("in_own_zone").at("frames"), 0.8);
+  EXPECT_NEAR(report.at("failures").at(0).at("viewers"), kViewers / 2.0, kViewers / 6.0);
+}
+
 }  // namespace
 }  // namespace convoy::end_to_end
