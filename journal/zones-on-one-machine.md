@@ -1,0 +1,43 @@
+# Zones on one machine
+
+**No run with a lost zone has passed at 45,000 viewers.** These runs had at most 12 cores of a machine whose other cores were compiling. Each was made once, and all are listed.
+
+## The problem
+
+`convoy net` knows a link by its port. A cut between zones, or a round trip for each pair, also needs to know who dialled.
+
+| Option | |
+|---|---|
+| Every process binds a source address | Not built: it changes the product for a test's sake, and leaves out etcd |
+| All packets pass the emulator | Not built: a packet costs it about 15 µs, and a viewer makes about 20 a second |
+| **A namespace for each zone, and one for a router** | Traffic inside a zone stays on loopback. The emulator sees only what must be delayed, and a cut is a routing rule |
+
+Students share their zone's namespace. Routes to the edges' viewer addresses give them a source address of their own, which the config can list.
+All addresses are in 127/8, or each node would take its zone's whole traffic for a load on its own link.
+
+Our first cut also caught packets that came *to* the zone's students from other zones. A third of the victims then waited for the cut's end, which looked like a fault of Convoy's.
+
+Nobody on release night continues from a saved place, so the night cannot show a lost one. `benchmarks/zones/run.sh` adds visitors who stop, and continue 10 s later.
+
+## The runs
+
+All have TLS, and arrivals that are hastened to 220 to 290 a second. Delays are 10, 25 and 40 ms.
+
+| Rows | Viewers | Delays | Busiest cores | Result |
+|---|---|---|---|---|
+| Six at once | 1,400 each | Yes | 7 of 7 | Tens of thousands of violations. We had forgotten that each has 20 generators |
+| `cut`, `isolate`, most of `restart` | 7,400 | Yes | 4.3 of 8 | No violation. The cut's 3,007 victims went on within 1.39 s, with three refusals. Isolation froze no screen. **One "continue" was refused** while a replica restarted, which we cannot explain |
+| `restart` | 7,400 | Yes | 4.5 of 6 | Passed, with all 23 nodes |
+| `kill` | 18,300 | Yes | 9.5 of 12 | 7,386 victims within 1.07 s. **Two starts took 722 and 625 ms** |
+| and then `freeze` | | | | **6.5 s, and 8,027 violations.** TCP measured round trips of up to 861 ms |
+| `kill`, `isolate`, `freeze` | 44,500 | No | 12 of 12 | Clean until the kill, whose 17,570 victims went on within 2.17 s. **The cores then stayed full, with 1.2 million violations** |
+| `distant`, at 35 arrivals a second | 400 | Yes | 1.6 of 4 | **30 refusals and five late starts** in the first 2 s, and one of 510 ms later |
+
+The first two rows predate the reserve for a zone.
+
+The overload did not end when the zone returned. Edges offered 104,000 handovers, of which 11,000 completed, and players opened 555,000 connections.
+Its 3,149 violations of order were all viewers who were sent back. Generators and nodes starved each other, so we cannot say how much of that loop is Convoy's.
+
+Before any fault, listed students had every frame from their own zone and no video crossed between zones, but for the `distant` run, with 98.7%.
+**Other packets between zones were 10 to 15% of the last hop**, with frames of 128 bytes: saves, standbys' handshakes, and the generator's reading of counters. We did not split that figure.
+From 10 to 30 s after a return, 98.8 to 99.0% of starts were at home. We did not trace the rest.
