@@ -88,7 +88,7 @@ def carry_viewers(cluster: Cluster, leader: str, kind: str, seed: int) -> bool:
 
     time.sleep(start + ARRIVAL_SECONDS - time.time())
     print(json.dumps({"loaded": measure_cost(cluster, BETWEEN_FAULTS / 2)}), flush=True)
-    busiest = max(cluster.of_role("edge"), key=lambda name: cluster.stats(name)["viewers"])
+    busiest = max(cluster.of_role("edge"), key=lambda name: int(cluster.stats(name)["viewers"]))
     servers = cluster.of_role("stream")
     fail(1, [leader])
     fail(2, [busiest])
