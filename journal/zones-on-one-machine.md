@@ -21,7 +21,7 @@ Nobody on release night continues from a saved place, so the night cannot show a
 
 ## The runs
 
-All have TLS, and arrivals that are hastened to 220 to 290 a second. Delays are 10, 25 and 40 ms.
+All have TLS, and arrivals that are hastened to as many as 290 a second. Delays are 10, 25 and 40 ms.
 
 | Rows | Viewers | Delays | Busiest cores | Result |
 |---|---|---|---|---|
@@ -30,14 +30,16 @@ All have TLS, and arrivals that are hastened to 220 to 290 a second. Delays are 
 | `restart` | 7,400 | Yes | 4.5 of 6 | Passed, with all 23 nodes |
 | `kill` | 18,300 | Yes | 9.5 of 12 | 7,386 victims within 1.07 s. **Two starts took 722 and 625 ms** |
 | and then `freeze` | | | | **6.5 s, and 8,027 violations.** TCP measured round trips of up to 861 ms |
+| `kill`, `freeze` | 18,300 | No | 7.6 of 12 | No violation or refusal. About 7,400 victims within 0.55 and 1.61 s. So the emulator or the distance broke the run above, and we do not know which |
+| `streams` | 7,400 | No | 3.5 of 5 | 0.4% more than one zone, but in a first minute, when little has merged |
 | `kill`, `isolate`, `freeze` | 44,500 | No | 12 of 12 | Clean until the kill, whose 17,570 victims went on within 2.17 s. **The cores then stayed full, with 1.2 million violations** |
 | `distant`, at 35 arrivals a second | 400 | Yes | 1.6 of 4 | **30 refusals and five late starts** in the first 2 s, and one of 510 ms later |
 
-The first two rows predate the reserve for a zone.
+The first two rows predate the reserve for a zone, and `distant` the warming of distant links.
 
 The overload did not end when the zone returned. Edges offered 104,000 handovers, of which 11,000 completed, and players opened 555,000 connections.
 Its 3,149 violations of order were all viewers who were sent back. Generators and nodes starved each other, so we cannot say how much of that loop is Convoy's.
 
 Before any fault, listed students had every frame from their own zone and no video crossed between zones, but for the `distant` run, with 98.7%.
 **Other packets between zones were 10 to 15% of the last hop**, with frames of 128 bytes: saves, standbys' handshakes, and the generator's reading of counters. We did not split that figure.
-From 10 to 30 s after a return, 98.8 to 99.0% of starts were at home. We did not trace the rest.
+From 10 to 30 s after a return, 98.8 to 99.1% of starts were at home. We did not trace the rest.
