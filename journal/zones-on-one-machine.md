@@ -34,8 +34,9 @@ All have TLS, and arrivals that are hastened to as many as 290 a second. Delays 
 | `streams` | 7,400 | No | 3.5 of 5 | 0.4% more than one zone, but in a first minute, when little has merged |
 | `kill`, `isolate`, `freeze` | 44,500 | No | 12 of 12 | Clean until the kill, whose 17,570 victims went on within 2.17 s. **The cores then stayed full, with 1.2 million violations** |
 | `distant`, at 35 arrivals a second | 400 | Yes | 1.6 of 4 | **30 refusals and five late starts** in the first 2 s, and one of 510 ms later |
+| The same with `--unlisted`, and warmed links | 400 | Yes | 2.1 of 4 | **One refusal, and 23 late starts** throughout, of up to 693 ms |
 
-The first two rows predate the reserve for a zone, and `distant` the warming of distant links.
+The first two rows predate the reserve for a zone, and the first `distant` the warming of distant links.
 
 The overload did not end when the zone returned. Edges offered 104,000 handovers, of which 11,000 completed, and players opened 555,000 connections.
 Its 3,149 violations of order were all viewers who were sent back. Generators and nodes starved each other, so we cannot say how much of that loop is Convoy's.

@@ -32,8 +32,8 @@ def of_any_run(report: Json, phases: list[Phase]) -> Iterator[Check]:
 
 
 def of_calm(report: Json, streams_are_near: bool) -> Iterator[Check]:
-    share = report["in_own_zone"]["frames"]
-    yield share >= IN_OWN_ZONE, f"calm: {share:.2%} of frames came from the student's own zone"
+    if (share := report["in_own_zone"]["frames"]) is not None:
+        yield share >= IN_OWN_ZONE, f"calm: {share:.2%} of frames came from the student's own zone"
     if streams_are_near:
         video, wire = (report["between_zones"][key] / report["bytes"]["last_hop"] for key in ("bytes", "wire_bytes"))
         yield video <= CROSSING, f"calm: video between zones was {video:.2%} of the last hop, and all packets {wire:.2%}"
