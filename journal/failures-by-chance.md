@@ -83,3 +83,7 @@ Only 26 of its 43 scenarios ran, on several builds, mostly at `--scale 0.4` with
 On cores of their own, at 0bc269c0 with seed 77121, `edge`, `compound` and `tls` were kept. `restless` reported one resume violation.
 That viewer sought while their edge was frozen, was refused after 159 ms, and played on from 3 s of buffer. Their place was acknowledged 206 ms before frames flowed again.
 The judge took the seek's wait for a stall, although the record shows 76 frames in hand. It now tells the two apart, and still wants the place acknowledged before frames flow. `letting-go` [later failed in another way](bugs/halved-link-strands-viewers.md).
+
+17 more ran at f8ce9f7a with seed 40417, on three cores each, and 16 were kept: `overload`, `rewinds`, `overload-faults`, `reserve`, `shedding`, `restore`, `erasure`, `damaged-replica`, `shards`, `stranded`,
+`just-stranded`, `link-cuts`, `drains`, `damaged-lecture`, `capacity` and `full-edges`. In `resume`, nine players with expired tokens recovered at once, presumably over standbys from before the expiry.
+Its tokens now expire before any standby is dialled, and it was then kept. So was `quorum`, [once mended](jammed-links.md#victims-who-went-back-alone). `burst` has not run.

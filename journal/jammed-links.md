@@ -58,6 +58,9 @@ We read the shaper's, the kernel's and the edge's counters each second, in `lett
 | And recoveries wait too, with routes put off for 6 s, but the single pause | | Past 32; two more runs were kept |
 | And a pause of 3 s | 26 | 28, with five slow windows later; past 32 at `--scale 0.3` |
 
+**It is not cured on the narrower link.** Of three runs there as it landed, one was kept. One failed only by retries that an edge had called for, which the judge did not yet know of.
+In the third the link was full until second 31, and one viewer was stranded as before.
+
 We guessed that the timeout of 60 ms filled the link with repeats. With 200 ms it was no better.
 Resetting a connection that its player has replaced was far worse: it hid the backlog, and no verdict came for over 10 s.
 
@@ -75,4 +78,4 @@ They now stay until the whole buffer is ahead, which with the default takes over
 **One costly second.** Letting no reading more than double the price passed its test. But 7 of 30 random shortages then failed, all on stream servers' cores, where none had. It is in `experiments/clipped_readings`.
 
 **Slides.** The seeded simulation, with the real edge and 2,000 viewers, took 93.4 streams where `convoy sim` took 90.2. With no key frames it took 91.5, and on 10 Gbit/s 91.0. So the limit on a class explains about 2%.
-Real programs still took 1.22 times the simulator's. The rest is not traced.
+Real programs still took 1.22, 1.27 and 1.08 times the simulator's, with three seeds. The rest is not traced.

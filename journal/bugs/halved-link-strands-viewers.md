@@ -1,6 +1,6 @@
 # A lone edge's halved link stays full, and a few who are shed never hear it
 
-**State:** mostly mended. [The trace](../jammed-links.md#the-halved-link-traced) found other causes than this page guesses
+**State:** open, and rarer. [The trace](../jammed-links.md#the-halved-link-traced) found other causes than this page guesses
 **Cost:** Those who stay lose the rate for 10 s or more, at worst to the end of the run. Up to six others get no more frames and no `detached`
 
 The audit's `letting-go` shows it, with 1,200 viewers. The link halves at 21 s, and must have settled by 31 s. [Jammed links](../jammed-links.md) has the design.
