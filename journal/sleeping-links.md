@@ -34,6 +34,8 @@ By the timers that are left, that is mostly beats to the director and roll calls
 
 **Those eight cores did not carry 20,000 viewers**, in the one run that we made. Starts were late from about 7,000 on, before any failure, and the cluster collapsed,
 with 10,466 refusals and 279,000 violations. It has not been tried on more cores.
+With 2,000 viewers, one run came through all three failures with no refusal and no violation, and its victims went on within 0.51 s.
+It idled on 1.11 cores, but those few viewers took the nodes to 5.6: a node that is awake at all still pays for its short timers.
 
 ## What went wrong
 
