@@ -7,6 +7,6 @@ Seed 1201341 found it. With no quorum, a viewer went back to their acknowledged 
 
 **Cause.** A save had reached the edge while it was frozen. Its 2.5 s ran out just after the edge had admitted a resume, and before the store's answer.
 
-**Fix.** In both players, an admission starts that wait anew.
+**Fix.** An admission starts that wait anew, as it always did in the web player.
 
 **Test.** The scenario "an edge that admits a seek gets its time for an earlier save anew".

@@ -115,8 +115,6 @@ export class EdgeWatch {
   onAdmitted(answerBy: number): void {
     this.answerBy = answerBy;
     this.admittedAt = this.environment.now();
-    // The edge hears, and may have only just woken to find the save.
-    this.saveWait &&= new Wait(this.environment);
   }
 
   onSaveAnswered(sequence: number): void {
