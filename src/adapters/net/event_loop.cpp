@@ -84,6 +84,8 @@ struct EventLoop::State {
 
   Time last_drained = now();
   bool caught_up = true;
+  Duration next_gather_time = Duration::max();
+  Duration greeted{};  // The table's greeting time, as of the last wait.
 
   struct Batch {
     Time heard_until;
@@ -124,10 +126,15 @@ struct EventLoop::State {
     } while (has_http_work() && now() < end);
   }
 
+  void hurry() { next_gather_time = options.gather_time / 4; }
+
   void wait(const Batch& last, Time deadline) {
     if (!last.drained || connections.has_costly_work() || has_http_work()) return;
-    const Time next_turn = last.heard_until + options.gather_time;
-    if (options.gather_time > 0s && (last.events > 0 || deadline < next_turn)) {
+    if (std::exchange(greeted, connections.greeting_time) != connections.greeting_time) hurry();
+    const Duration gather_time = std::min(next_gather_time, options.gather_time);
+    next_gather_time = 2 * gather_time;
+    const Time next_turn = last.heard_until + gather_time;
+    if (gather_time > 0s && (last.events > 0 || deadline < next_turn)) {
       std::this_thread::sleep_until(next_turn);
     } else {
       unread_since = kNever;
@@ -286,6 +293,8 @@ void EventLoop::post(std::function<void()> task) { asio::post(state_->io, std::m
 void EventLoop::post_errand(std::function<void()> errand) {
   state_->post_errand(std::move(errand));
 }
+
+void EventLoop::hurry() { state_->hurry(); }
 
 void EventLoop::make_room() { state_->make_room(); }
 

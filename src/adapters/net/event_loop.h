@@ -45,7 +45,8 @@ struct LoopOptions {
   // The same, for those of them whose TLS handshake is unfinished.
   std::size_t max_unfinished_handshakes = 10'000;
   // While events or deadlines keep coming, turns start this far apart, instead of one for each.
-  // That adds up to as much delay. It saves wake-ups, which are dear on virtual machines.
+  // That adds up to as much delay. It saves wake-ups, which are dear on virtual machines. After a
+  // greeting or Network::hurry, turns are short and then double.
   Duration gather_time{};
 };
 
@@ -136,6 +137,7 @@ class EventLoop final : public Network {
                    const std::string& first_message, LinkHandler& handler) override;
   void send(LinkId link, Encoding encoding, Bytes message) override;
   void expect_sends(std::span<const LinkId> links) const override;
+  void hurry() override;
   std::size_t backlog_bytes(LinkId link) const override;
   Time read_until(Time now) const override;
   void close(LinkId link) override;

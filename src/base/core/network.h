@@ -85,6 +85,8 @@ class Network {
   // Only a hint that these are about to be sent something, so that their memory is fetched
   // together.
   virtual void expect_sends(std::span<const LinkId> /*links*/) const {}
+  // Only a hint that somebody waits for what will arrive next, so it should not be gathered long.
+  virtual void hurry() {}
   // Bytes passed to send that the operating system has not taken yet.
   virtual std::size_t backlog_bytes(LinkId link) const = 0;
   // Delivers what is queued if the other side reads it soon, then closes.

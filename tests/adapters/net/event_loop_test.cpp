@@ -56,6 +56,21 @@ TEST(EventLoop, GathersCloseDeadlinesIntoOneTurn) {
   EXPECT_GE(polls.at(2) - polls.at(0), 20ms);
 }
 
+TEST(EventLoop, TakesShortTurnsWhenHurriedAndThenDoublesThem) {
+  EventLoop loop({.gather_time = 2s});
+  std::vector<Time> polls;
+  Callback actor([&](Time now) {
+    if (polls.empty()) loop.hurry();
+    polls.push_back(now);
+    if (polls.size() == 3) loop.stop();
+    return now;
+  });
+  loop.add(actor);
+  loop.run();
+  EXPECT_GE(polls.at(2) - polls.at(1), 1s);
+  EXPECT_LT(polls.at(1) - polls.at(0), 2s);
+}
+
 TEST(EventLoop, CountsNoSilenceUntilPeersThatPausedWithItCanHaveSpoken) {
   EventLoop loop;
   std::optional<Time> woke;
