@@ -8,14 +8,27 @@
 
 #include <array>
 
+#include "base/core/clock.h"
+
 namespace convoy::net {
+
+std::optional<PathState> SocketGauge::path(std::uint64_t sent_bytes) const {
+  const std::uint64_t taken = taken_bytes_.load(std::memory_order_acquire);
+  // What the link's own thread composes is taken without being sent.
+  sent_bytes = std::max(sent_bytes, taken);
+  if (at_rest_ && at_rest_->sent_bytes == sent_bytes && socket_ >= 0) {
+    PathState path = at_rest_->path;
+    path.since_last_acknowledgement += monotonic_now() - at_rest_->time;
+    return path;
+  }
+  const std::optional<PathState> path = ask_kernel(sent_bytes - taken);
+  if (path && path->undelivered_bytes == 0) at_rest_ = Reading{sent_bytes, monotonic_now(), *path};
+  return path;
+}
 
 // The queues are read in the order in which bytes pass them, so a byte that moves on meanwhile may
 // count twice, but is never missed.
-std::optional<PathState> SocketGauge::path(std::uint64_t sent_bytes) const {
-  // What the link's own thread composes is taken without being sent.
-  const std::size_t not_taken =
-      sent_bytes - std::min(sent_bytes, taken_bytes_.load(std::memory_order_acquire));
+std::optional<PathState> SocketGauge::ask_kernel(std::size_t not_taken) const {
   const std::size_t backlog = backlog_bytes();
   const int socket = socket_;
   tcp_info tcp{};

@@ -20,14 +20,24 @@ class SocketGauge {
   }
 
   std::size_t backlog_bytes() const { return backlog_bytes_.load(std::memory_order_acquire); }
-  // `sent_bytes` counts the messages that the caller has ever sent, wherever they are now.
+  // `sent_bytes` counts the messages that the caller has ever sent, wherever they are now. For one
+  // thread alone. Once all have arrived, the kernel is not asked again until there are more.
   std::optional<PathState> path(std::uint64_t sent_bytes) const;
   std::string peer_host() const;
 
  private:
+  struct Reading {
+    std::uint64_t sent_bytes;
+    Time time;
+    PathState path;
+  };
+
+  std::optional<PathState> ask_kernel(std::size_t not_taken) const;
+
   std::atomic<int> socket_ = -1;
   std::atomic<std::uint64_t> taken_bytes_ = 0;
   std::atomic<std::size_t> backlog_bytes_ = 0;
+  mutable std::optional<Reading> at_rest_;
 };
 
 }  // namespace convoy::net
