@@ -45,7 +45,7 @@ LoopOptions for_video(const LoopOptions& options) {
           .encrypt_node_links = options.encrypt_node_links,
           .handshake_timeout = options.handshake_timeout,
           .handshake_threads = 0,
-          .gather_time = options.gather_time / 2};
+          .gather_time = options.gather_time / 4};
 }
 
 void add(Traffic& sum, const Traffic& part) {

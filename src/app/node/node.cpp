@@ -16,8 +16,8 @@
 namespace convoy::node {
 namespace {
 
-// Saves a tenth of an edge's CPU time, for as much delay at most (journal/wake-ups.md).
-constexpr Duration kGatherTime = 2ms;
+// Saves wake-ups, for as much delay at most (journal/wake-ups.md).
+constexpr Duration kGatherTime = 4ms;
 
 constexpr Duration kReviewPeriod = 100ms;
 constexpr int kIdleReviewPeriods = 10;
@@ -37,11 +37,12 @@ net::LoopOptions loop_options(const Config& config, const NodeConfig& node) {
   net::LoopOptions options{
       .cluster_secret = auth::read_cluster_secret(keys_of(config).cluster_secret()),
       .encrypt_node_links = config.cluster.encrypt};
-  if (node.role != "edge" && node.role != "stream") return options;
-  options.gather_time = kGatherTime;
-  if (node.role == "stream")
-    return with_stream_threads(std::move(options), config, with_defaults(node), find_cores());
-  return with_edge_threads(std::move(options), config, with_defaults(node), find_cores());
+  if (node.role == "edge" || node.role == "store") options.gather_time = kGatherTime;
+  if (node.role == "edge")
+    return with_edge_threads(std::move(options), config, with_defaults(node), find_cores());
+  if (node.role != "stream") return options;
+  options.gather_time = kGatherTime / 2;  // Nothing warns it of a start.
+  return with_stream_threads(std::move(options), config, with_defaults(node), find_cores());
 }
 
 double seconds_in(const timeval& time) {

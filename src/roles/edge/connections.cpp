@@ -148,6 +148,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   stop_waiting(viewer);
   viewer.referral.on_play();
   viewer.request = {play, now};
+  network_.hurry();
   // It was written before the admission, so nothing limits how long it has been on its way.
   if (auto& save = viewer.request->play.save) save->pressed_ago.reset();
   viewer.request->play.switching =

@@ -70,6 +70,7 @@ Phase Replica::reported_phase() const {
 Time Replica::poll(Time now) {
   if (!seat_ && !peers_.empty()) leave_seat();
   if (keeper_.is_new()) join_store(now);
+  if (phase() != Phase::kServing) network_.hurry();
   if (layout_seen_ != layout().number && !disk_failed_) take_seat(now);
   if (now >= next_contact_) keep_in_touch(now);
   if (seat_ && now >= next_search_) look_for_members(now);

@@ -28,6 +28,7 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
                       .layout_number = request.layout_number(),
                       .incarnation = incarnation_,
                       .serving = phase() == Phase::kServing};
+  if (request.has_fetch() || (request.has_merge() && !request.routine())) network_.hurry();
   switch (request.body_case()) {
     case pb::Request::kMerge:
       return merge(now, ticket, request.merge(), request.routine());
