@@ -50,8 +50,7 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 void PositionWriter::save(Time now, const wire::Save& save) {
   if (!waiting_ || save.sequence >= waiting_->sequence) waiting_ = save;
   if (!busy_) answer_by_ = now + promise::kLongestSave - promise::kCoveredDelay;
-  // A viewing's first may need a ticket, which must come before a pause does.
-  if (save.awaited || save.interrupted || in_haste_ || began_at_) hurry();
+  if (save.awaited || save.interrupted || in_haste_) hurry();
   if (!busy_) begin_next(now);
 }
 
@@ -69,8 +68,9 @@ wire::Ticket PositionWriter::ticket_to_repeat() const {
 PositionStore::Urgency PositionWriter::urgency() const {
   using enum PositionStore::Urgency;
   if (in_haste_) return kVictim;
-  if (!hurried_) return kRoutine;
-  return began_at_ && !in_hand_.awaited && !in_hand_.interrupted ? kSoon : kPrompt;
+  // A viewing's first may need a ticket, which must come before a pause does.
+  if (began_at_ && !in_hand_.awaited && !in_hand_.interrupted) return kSoon;
+  return hurried_ ? kPrompt : kRoutine;
 }
 
 void PositionWriter::begin_next(Time now) {

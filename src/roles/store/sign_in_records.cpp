@@ -8,6 +8,7 @@ namespace convoy::store {
 namespace {
 
 using Result = PositionStore::Result;
+using enum PositionStore::Urgency;
 
 // No student's id has a control character.
 PositionKey key_of_link(std::uint64_t link) { return {fmt::format("\037link {:016x}", link)}; }
@@ -38,9 +39,10 @@ void use_link(Time now, PositionStore& store, std::uint64_t link, std::uint64_t 
 
 void find_link(Time now, PositionStore& store, std::uint64_t link,
                std::function<void(Time, bool)> done) {
-  store.submit(now, {key_of_link(link)}, [done = std::move(done)](Time then, const Result& result) {
-    done(then, result.fact.has_value());
-  });
+  store.submit(now, {key_of_link(link), {}, kSoon},
+               [done = std::move(done)](Time then, const Result& result) {
+                 done(then, result.fact.has_value());
+               });
 }
 
 void share_sign_outs(Time now, PositionStore& store, SignOuts known,
@@ -48,7 +50,7 @@ void share_sign_outs(Time now, PositionStore& store, SignOuts known,
   const auto conclude = [done = std::move(done)](Time then, const Result& result) {
     done(then, result.quorum ? std::optional(result.fact.value_or(Fact{}).entries) : std::nullopt);
   };
-  store.submit(now, {key_of_sign_outs()},
+  store.submit(now, {key_of_sign_outs(), {}, kSoon},
                [&store, known = Fact{std::move(known)}, conclude](Time then, const Result& held) {
                  const Fact stored = held.fact.value_or(Fact{});
                  if (!held.quorum || merged(stored, known) == stored) return conclude(then, held);

@@ -125,6 +125,17 @@ TEST_F(Saving, OnlyASaveThatNobodyWaitsForIsGathered) {
   EXPECT_EQ(store.hurries, 0);
 }
 
+TEST_F(Saving, ASaveThatWaitedBehindTheFirstIsGathered) {
+  Client& client = watch(100);
+  world.run_for(100ms);
+  store.latency = 100ms;
+  client.send(wire::Save{.sequence = 1, .position = 100, .claim = true});
+  client.send(wire::Save{.sequence = 2, .position = 101, .claim = true});
+  world.run_for(1s);
+  EXPECT_EQ(client.told<wire::Saved>().size(), 2);
+  EXPECT_EQ(store.urgency, PositionStore::Urgency::kRoutine);
+}
+
 TEST_F(Saving, AGatheredSaveLeavesOnceAnotherWaitsBehindItOrItsPageCloses) {
   Client& client = watch_and_save(100);
   store.latency = 100ms;
