@@ -55,6 +55,24 @@ void Batching::observe(Lineup& lineup) {
   ease_ = std::min(*median * viewers / lineup.size() / easy, 1.0);
 }
 
+// At full speed a message can grow by only one frame in each window. So the small messages of a
+// short chase would last for another minute, for all who share the stream, if that stays fast.
+bool Batching::earns_longest_lead(const Lineup& lineup, const Stream& chaser) const {
+  if (chaser.ahead == nullptr) return false;
+  const auto worth = [this](std::size_t viewers, double gap) {
+    return ease_ * ease_ * std::sqrt(viewers) * gap > kGapWorthLongestLead;
+  };
+  if (worth(chaser.viewers, lineup.gap_ahead(chaser))) return true;
+  if (ease_ < 1) return false;
+  if (chaser.lead > kLeadOfAPair) return true;
+  const Stream& target = *chaser.ahead;
+  if (target.ahead == nullptr || !lineup.can_catch(target, *target.ahead)) return false;
+  const double beyond = lineup.gap_ahead(target);
+  const bool will_wait =
+      chaser.behind != nullptr && lineup.gap_ahead(*chaser.behind) <= std::min(beyond, kFarChaser);
+  return !will_wait && worth(chaser.viewers + target.viewers, beyond);
+}
+
 // k frames a message cost k - 1 steps of speed and save viewers × (1 - 1/k) messages, so the best k
 // grows as the root of the viewers. Speed matters less where neighbours are far apart, as most
 // chases there are cut short by a pause or a seek.
@@ -67,11 +85,11 @@ Duration Batching::lead(const Lineup& lineup, const Stream& stream) const {
     return kLongestLead;
   }
   if (stream.needs.frugal) return heading == Heading::kSlow ? kShortLead : kLongestLead;
-  const double weight = ease_ * std::sqrt(stream.viewers);
   if (heading == Heading::kFast) {
-    if (ease_ * weight * ahead > kGapWorthLongestLead) return kLongestLead;
+    if (earns_longest_lead(lineup, stream)) return kLongestLead;
     return ahead > kGapWorthPairs ? kLeadOfAPair : 0us;
   }
+  const double weight = ease_ * std::sqrt(stream.viewers);
   const double room = std::min({ahead + behind, kMostRoomInChases * behind, kMostRoom});
   return std::min(from_seconds(kSlowLead * weight * std::sqrt(std::max(room, 0.0))),
                   stream.needs.unbraked ? kLongestUnbrakedLead : kShortLead);

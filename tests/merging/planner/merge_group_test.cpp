@@ -145,6 +145,15 @@ TEST_F(MergeGroupTest, AShortChaseHasFullSpeedBetweenFarNeighboursAndAfterAHurry
   EXPECT_NEAR(steers_[1].drift, -0.022, 1e-4);
 }
 
+TEST_F(MergeGroupTest, AShortChaseHasLongMessagesIfALongChaseFollows) {
+  group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
+  StreamId id = 0;
+  for (const double position : {1000, 1007, 2000}) group_->add(kStart, ++id, position, 1);
+  advance(0s);
+  EXPECT_EQ(steers_[1].batch, 9);
+  EXPECT_NEAR(steers_[1].drift, 0.041, 1e-3);
+}
+
 TEST_F(MergeGroupTest, ALoneStreamPaysForLongMessagesByRunningALittleFast) {
   const auto course = [&](double bytes_per_second, const Needs& needs) {
     group_ = std::make_unique<MergeGroup>(for_video({}, bytes_per_second), kFrames, kNormalSpeed);
