@@ -3,11 +3,33 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
+#include <utility>
+
 namespace convoy::media {
 namespace {
 
 // The kernel is asked for this much more whenever less is left.
 constexpr std::uint64_t kSecondsAhead = 4;
+
+// A thread sends what it has read before it reads much more. So the same memory, which is in its
+// core's cache, can take the next frames.
+struct ReadSpace {
+  std::span<char> take(std::size_t size) {
+    constexpr std::size_t kUsualBytes = 512 << 10;
+    if (block.use_count() == 1) used = 0;
+    std::atomic_thread_fence(std::memory_order_acquire);  // Any thread may have had the last slice.
+    if (used + size > capacity) {
+      capacity = std::max(size, kUsualBytes);
+      block = std::make_unique_for_overwrite<char[]>(capacity);
+      used = 0;
+    }
+    return {block.get() + std::exchange(used, used + size), size};
+  }
+
+  std::shared_ptr<char[]> block;
+  std::size_t capacity = 0;
+  std::size_t used = 0;
+};
 
 }  // namespace
 
@@ -76,9 +98,9 @@ bool PageCacheCursor::read(Frame count, std::vector<Slice>& payloads) {
 }
 
 Slice PageCacheCursor::read_bytes(std::size_t size) const {
-  std::shared_ptr<char[]> space = std::make_unique_for_overwrite<char[]>(size);
-  const std::string_view bytes(space.get(), file_->read_if_cached(offset_, {space.get(), size}));
-  return {std::move(space), bytes};
+  thread_local ReadSpace space;
+  const std::span<char> room = space.take(size);
+  return {space.block, {room.data(), file_->read_if_cached(offset_, room)}};
 }
 
 }  // namespace convoy::media
