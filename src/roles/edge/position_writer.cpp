@@ -50,6 +50,7 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 void PositionWriter::save(Time now, const wire::Save& save) {
   if (!waiting_ || save.sequence >= waiting_->sequence) waiting_ = save;
   if (!busy_) answer_by_ = now + promise::kLongestSave - promise::kCoveredDelay;
+  if (began_at_) answer_by_ = Time::min();
   if (save.awaited || save.interrupted || in_haste_) hurry();
   if (!busy_) begin_next(now);
 }
