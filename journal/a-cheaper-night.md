@@ -30,7 +30,10 @@ So the table ranks ideas, and only [the last one](#the-sum) says what was gained
 
 The last row should have gained much. It did not, because each newcomer made two prompt requests, and each of those ended the wait for everybody.
 One asked whether a one-time link was spent. The other was a player's second save, which inherited the haste of the first as it queued behind it.
-The question now shares a sync, and that save is routine. We did not time this apart from the replica's turns.
+Both now share a sync. We did not time this apart from the replica's turns.
+
+In the runs below that save was gathered, like any routine one. But 17 viewers then went back in `NobodyGoesBackHoweverDeepAnEdgesBacklog`.
+We did not trace them, and the save leaves at once as it did before.
 
 ## Messages that the brake splits
 

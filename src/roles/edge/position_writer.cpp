@@ -50,8 +50,9 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 void PositionWriter::save(Time now, const wire::Save& save) {
   if (!waiting_ || save.sequence >= waiting_->sequence) waiting_ = save;
   if (!busy_) answer_by_ = now + promise::kLongestSave - promise::kCoveredDelay;
-  if (began_at_) answer_by_ = Time::min();
-  if (save.awaited || save.interrupted || in_haste_) hurry();
+  came_early_ = began_at_.has_value();
+  // A viewing's first may need a ticket, which must come before a pause does.
+  if (save.awaited || save.interrupted || in_haste_ || began_at_) hurry();
   if (!busy_) begin_next(now);
 }
 
@@ -69,9 +70,9 @@ wire::Ticket PositionWriter::ticket_to_repeat() const {
 PositionStore::Urgency PositionWriter::urgency() const {
   using enum PositionStore::Urgency;
   if (in_haste_) return kVictim;
-  // A viewing's first may need a ticket, which must come before a pause does.
-  if (began_at_ && !in_hand_.awaited && !in_hand_.interrupted) return kSoon;
-  return hurried_ ? kPrompt : kRoutine;
+  if (!hurried_) return kRoutine;
+  const bool early = began_at_ || came_early_;
+  return early && !in_hand_.awaited && !in_hand_.interrupted ? kSoon : kPrompt;
 }
 
 void PositionWriter::begin_next(Time now) {

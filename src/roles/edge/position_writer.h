@@ -77,8 +77,9 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   Time answer_by_ = Time::min();
   bool busy_ = false;
   bool held_up_ = false;
-  bool hurried_ = false;   // Until it has no save left.
-  bool in_haste_ = false;  // Until the save that came with a recovery is answered.
+  bool came_early_ = false;  // The latest save came before any was kept.
+  bool hurried_ = false;     // Until it has no save left.
+  bool in_haste_ = false;    // Until the save that came with a recovery is answered.
 };
 
 }  // namespace convoy

@@ -125,7 +125,7 @@ TEST_F(Saving, OnlyASaveThatNobodyWaitsForIsGathered) {
   EXPECT_EQ(store.hurries, 0);
 }
 
-TEST_F(Saving, ASaveThatWaitedBehindTheFirstIsGathered) {
+TEST_F(Saving, ASaveThatWaitedBehindTheFirstSharesASyncToo) {
   Client& client = watch(100);
   world.run_for(100ms);
   store.latency = 100ms;
@@ -133,7 +133,7 @@ TEST_F(Saving, ASaveThatWaitedBehindTheFirstIsGathered) {
   client.send(wire::Save{.sequence = 2, .position = 101, .claim = true});
   world.run_for(1s);
   EXPECT_EQ(client.told<wire::Saved>().size(), 2);
-  EXPECT_EQ(store.urgency, PositionStore::Urgency::kRoutine);
+  EXPECT_EQ(store.urgency, PositionStore::Urgency::kSoon);
 }
 
 TEST_F(Saving, AGatheredSaveLeavesOnceAnotherWaitsBehindItOrItsPageCloses) {
