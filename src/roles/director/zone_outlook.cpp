@@ -58,12 +58,24 @@ struct Survey {
     return need;
   }
 
+  bool is_down(const ZoneName& zone) const {
+    const auto found = zones.find(zone);
+    return found != zones.end() && found->second.nodes > 0 && found->second.nodes_up == 0;
+  }
+
   // A director talks to one member, and cannot tell which of the others run.
   Need etcd(std::span<const ZoneName> members, bool answers) const {
     const std::size_t majority = members.size() / 2 + 1;
     Need need{"etcd", "Members of etcd", static_cast<double>(majority)};
     if (!answers) return need;
-    for (const ZoneName& zone : members) add(need, zone, 1, "no zones.NAME.etcd lists the rest");
+    for (const ZoneName& zone : members) {
+      if (zone != lost && is_down(zone)) {
+        ++need.perhaps;
+        need.doubt = "some stand in a zone that is down";
+      } else {
+        add(need, zone, 1, "no zones.NAME.etcd lists the rest");
+      }
+    }
     return need;
   }
 
@@ -71,6 +83,7 @@ struct Survey {
   const Roster& roster;
   const Health& health;
   const std::vector<Health::Shard>& shards;
+  const std::map<ZoneName, ZoneOutlook>& zones;
   const ZoneName& lost;
 };
 
@@ -115,7 +128,7 @@ std::vector<ZoneOutlook> zone_outlooks(Time now, const Roster& roster, const Hea
   const std::vector<Health::Shard> shards = health.shards(now);
   std::vector<ZoneOutlook> outlooks;
   for (auto& [zone, outlook] : zones) {
-    const Survey survey{now, roster, health, shards, zone};
+    const Survey survey{now, roster, health, shards, zones, zone};
     outlook.zone = zone;
     outlook.needs = {survey.room(NodeRole::kEdge, {"edges", "Room for viewers on edges"}),
                      survey.room(NodeRole::kStream, {"slots", "Stream slots"})};

@@ -67,6 +67,20 @@ TEST_F(ThreeZones, TheLastDirectorAndASilentEtcdAreNamed) {
   EXPECT_THAT(findings(), Contains("z0 Members of etcd: 2 needed, 0 left."));
 }
 
+TEST(ZoneOutlook, AMemberOfEtcdIsNotCountedOnWhereAllNodesAreDown) {
+  ControlPlane plane(3, 3, 3, 1, /*zones=*/3);
+  plane.settle();
+  for (const char* name : {"d0", "e0", "s0"}) plane.kill(name);
+  plane.world.run_for(15s);
+  const nlohmann::json status = plane.get("status");
+  const auto etcd_without = [&](int zone) -> std::string {
+    return status.at("zones").at(zone).at("needs").back().at("finding");
+  };
+  EXPECT_EQ(etcd_without(0), "");
+  EXPECT_EQ(etcd_without(1),
+            "Members of etcd: 2 needed, 1 known to be left, as some stand in a zone that is down.");
+}
+
 TEST(ZoneOutlook, WhatNobodyHasStatedIsUnknown) {
   const Time now = Time{} + 1h;
   Roster roster;
