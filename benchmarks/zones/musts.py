@@ -7,7 +7,7 @@ Json = dict[str, Any]
 Check = tuple[bool, str]
 
 RECOVERY_MS = 3000
-# After a fault, saves work and refusals end this soon. After a return, so does going home.
+# After a fault, saves work this soon. After a return, so does going home.
 SETTLING = 10
 IN_OWN_ZONE = 0.99
 CROSSING = 0.05
@@ -25,8 +25,9 @@ def of_any_run(report: Json, phases: list[Phase]) -> Iterator[Check]:
     broken = sum(report["violations"].values())
     yield broken == 0, f"{broken} violations"
     yield report["continues_checked"] > 0, f"{report['continues_checked']} saved positions were asked for"
+    # A start may be refused only while a fault's victims are still going on.
     upset = {second for phase in phases if phase.back > phase.start
-             for second in range(phase.start, phase.start + SETTLING)}
+             for second in range(phase.start, phase.start + RECOVERY_MS // 1000 + 1)}
     others = sum(count for second, count in report["refused_by_second"].items() if int(second) not in upset)
     yield others == 0, f"{report['refused']} refusals, {others} of them not just after a fault"
 

@@ -77,7 +77,8 @@ def bench(options: argparse.Namespace, phases: list[Phase], flags: list[str], fi
                          [f"--fault={phase.start}:{phase.kind}:zone", f"--fault={phase.back}:return:zone"])
     done = subprocess.run(
         [options.convoy, "bench", "--trace=-", "--tls", "--json", f"--from={calm.start}", f"--to={calm.end}",
-         f"--until={end}", *flags], input=make_trace(options, end), stdout=subprocess.PIPE, text=True)
+         f"--until={end}", "--habit=study", *flags],
+        input=make_trace(options, end), stdout=subprocess.PIPE, text=True)
     if done.returncode not in (0, 1):
         raise ValueError("the run has no result")
     file.write_text(done.stdout)
