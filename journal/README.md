@@ -53,7 +53,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Bands](bands.md) | Cut a busy lecture by phase. Filling edges to 80%, the forecast, slices and routine handovers are **replaced** by [spreading](spreading.md) |
 | [Spreading](spreading.md) | Edges keep near equal shares by steering requests, and few viewers move. A herd's owners take turns |
 | [Fewer moves](fewer-moves.md) | Light edges get the phases round a herd, and only true strays move |
-| [Short routes](short-routes.md) | A route stays under 2 KB by naming the viewer's own edge for far bands |
+| [Short routes](short-routes.md) | A route stays under 2 KB by naming the viewer's own edge for far bands. A list of owners names six times as many |
 | [Membership](membership.md) | Links decide who is alive, and etcd only elects the director |
 
 ## Failures
@@ -68,6 +68,18 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Standbys](standbys.md) | A connection to the successor in calm times beats one that is begun at the first doubt |
 | [Dialling](dialling.md) | One rule for whom a player dials and when, so that no stampede feeds itself |
 | [Crowds](crowds.md) | Proxies and an edge at ten times their limit, an outage of everything, and a victim's cost |
+
+## Zones and many nodes
+
+| Decision | Outcome |
+|---|---|
+| [Routes over zones](zone-routes.md) | The director names each band's heir in another zone, and a zone's listed students are an audience of their own |
+| [A reserve for a zone](zone-reserve.md) | A cluster admits what it was built to carry without its largest zone, and a loss spends the reserve |
+| [Severed zones](severed-zones.md) | Edges witness for each other in place of the director. It replaces part of stranded edges |
+| [Near sources](near-sources.md) | Deadlines follow the round trip, an edge takes its own zone first, and caches share lectures out |
+| [Sleeping links](sleeping-links.md) | A link with no stream does not beat |
+| [Watching a folder](watching-a-folder.md) | A few edges check a large media folder for all nodes |
+| [The control link at 1,000 nodes](control-at-scale.md) | Saves are gathered for each shard, and members work only when the members change |
 
 ## The position store
 
@@ -137,6 +149,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Stored video](stored-video.md) | Frames pass by reference, in long runs, with few wake-ups |
 | [Greetings](greetings.md) | No other TLS library pays. An overloaded edge greets the newest first |
 | [Resting servers](resting-servers.md) | A stream server with little to send works every 120 ms |
+| [A cheaper night](a-cheaper-night.md) | Longer turns, shared syncs for newcomers, and long messages through a chase |
 | [Large catalogues](large-catalogues.md) | Search forms are kept for each word. A parallel start gained nothing |
 
 ## Security and operations
@@ -181,3 +194,4 @@ Each file records one decision: the problem, the options with their numbers, and
 | [A calm release night](calm-release-night.md) | Seven full-size runs with the new capacity and spreading. A premiere passed, and no night did |
 | [Release night on one machine](one-machine-night.md) | Two runs of three with 53,400 viewers had no violation |
 | [Towards the full night](towards-the-full-night.md) | Shortened nights at a scale of 1, beside 0.4.0 |
+| [Zones on one machine](zones-on-one-machine.md) | A namespace for each zone, and every run with a zone's failure |

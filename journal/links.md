@@ -38,3 +38,18 @@ In 0.2.0 a lecture of 814 kbit/s never started at 21.9 s over 2 Mbit/s. One of 0
 
 The fallback sound decoder did not work when it was first added. Its WebAssembly has zero bytes, and the program's built-in files ended at the first. The browser test
 reported that as sound that was 243 ms early, which we first put down to a busy machine. The same figure in a second run gave it away.
+
+## 0.5.0 beside 0.4.0
+
+The student's features were to leave starts, freezes and merging no worse. We ran 5199353c and e8075461 in turn on 32 idle cores, three rounds each:
+`benchmarks/links/run.sh --players convoy --faults '' --sittings 4 --seconds 100 --seek-every 50`, with the seeds 101 to 112. A classmate starts 2.4 s away at each start and seek.
+
+| Link | Within 500 ms, of 24: old, new | Frozen, % in each round: old | New | On a shared stream, %: old | New |
+|---|---|---|---|---|---|
+| `fibre` | 24, 24 | 0 | 0 | 7, 9, 14 | 19, 23, 21 |
+| `wifi` | 24, 24 | 0 | 0 | 0, 0, 1 | 0, 0, 1 |
+| `mobile` | 20, 21 | 0.33, 0.24, 0.30 | 0.07, 0.46, 0.32 | 0 | 0 |
+| `weak` | 10, 11 | 0 | **0.07, 0.21**, 0 | 0 | 0 |
+
+The median seek on `fibre` took 0.36 to 0.41 s, where it took 0.31 to 0.35. 50 s is too short to compare merging on the slower links.
+**On `weak` the new player froze for 1.1 s in 20 minutes, and the old one not at all.** It also showed more: 491 to 503 kbit/s, against 448 to 474. We have not traced it.

@@ -8,7 +8,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
-| [halved-link-strands-viewers](halved-link-strands-viewers.md) | A lone edge's halved link stays full, and a few who are shed never hear it | open | Those who stay lose the rate for 10 s or more, at worst to the end of the run. Up to six others get no more frames and no `detached` |
+| [halved-link-strands-viewers](halved-link-strands-viewers.md) | A lone edge's halved link stays full, and a few who are shed never hear it | open, and rarer. [The trace](../jammed-links.md#the-halved-link-traced) found other causes than this page guesses | Those who stay lose the rate for 10 s or more, at worst to the end of the run. Up to six others get no more frames and no `detached` |
 | [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | open | A healthy edge drains for a moment, and may hand viewers over |
 | [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
 | [K12](K12.md) | An edge that was cut off from the store left its viewers unsaved, if there was no director or no room | fixed, wherever a stream server reaches the store | stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica |
@@ -36,7 +36,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
-| [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | open | none |
+| [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | open | none |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
@@ -387,10 +387,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [save-here-loses-stream](save-here-loses-stream.md) | "Save it here" threw a playing viewer off a full cluster | fixed | none |
 | [second-restore-undoes-first](second-restore-undoes-first.md) | Restoring an earlier backup after a later one set a student back | fixed | none |
 | [second-store-beside-running-shard](second-store-beside-running-shard.md) | Empty nodes founded a second store beside a running shard | fixed | speed: a new store is founded 0.1 s later |
+| [seed-1000376](seed-1000376.md) | A start whose first frame is lost waits too long for a second silent edge | fixed | none |
 | [seed-106592](seed-106592.md) | A new run was braked by the last one's holds | fixed | none |
+| [seed-1101902](seed-1101902.md) | A refusal on a kept connection comes late | fixed | none |
+| [seed-1201341](seed-1201341.md) | A player leaves an edge that has just woken and admitted it | fixed | none |
 | [seed-1582](seed-1582.md) | A recovery was braked by holds for another step back | fixed | none |
 | [seed-305122](seed-305122.md) | A player took back the place that it had saved for an interruption | fixed | none |
 | [seed-305371](seed-305371.md) | A viewer who had come with patience was not told that their stream's server had failed | fixed | none |
+| [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | fixed | none |
 | [seed-319400](seed-319400.md) | Newcomers took the reserve while one of two edges had not measured its room | fixed | where one edge is larger than all the others together, the newcomers' level rises to its mark by a hundredth a second |
 | [seed-320563](seed-320563.md) | A victim who booked from the buffer was counted as not recovering | fixed | none |
 | [seed-5572](seed-5572.md) | A distant resume reaches a faster speed late if its edge is deaf | fixed | none |
