@@ -502,7 +502,7 @@ void write_heirs(const Router& router, Draft& draft) {
   }
 }
 
-MapDelta changes_to(const ClusterMap& map, Draft draft) {
+MapDelta changes_to(const ClusterMap& map, Draft&& draft) {
   MapDelta delta;
   for (const auto& [key, placement] : map.placements)
     delta.placements.emplace_hint(delta.placements.end(), key, std::nullopt);
