@@ -97,3 +97,19 @@ Models that wrote none of these changes judged them.
 | [The generator's stops](the-end-of-a-run.md) | Spread over more time after a trace ends | It hides nothing that a promise counts. So fast a departure is no longer tried |
 | `AnOldStreamGoesInRuns…`, `TenEdgesCostLittleMoreThanOne` | Nine ticks in place of eight; handovers are counted over the whole run | Looser, and judged harmless |
 | `ADamagedReplicaRebuildsItself…` | Damages a table's start, not its middle | Sound. Damage in the middle is still found |
+
+## With zones
+
+A tester (a model) who wrote none of these read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `NamedHeirsMoveFewerStandbysThanHashedOnes` | A new test failed its guessed limit, with 6,550 against 4,000. It now compares with hashing | **Weaker** |
+| The audit's `resume` | Tokens expire at 6 s, where they did at 13 | **Narrower:** it no longer covers a token that expires under a standby |
+| The audit's judge | A refused seek's hold is no stall, and a retry after `ask_again` is not early | Narrow, and each has a doctored record that must fail |
+| `LongRoute.FarSeeks…` | Its edges have unlike names, so that seeks still miss | As strict |
+| `Restarts.UnderAClockThatIsAhead…` | Removed with its mechanism, for `Witnessing.*` | As strict |
+| `test_studio.py` | Edits name a revision | As strict |
+| The only listed edge is deaf | A known bug became an ordinary test | Stricter |
+| `convoy sim`'s victims | They queue for no handshake, as they have standbys. A new test of a lost zone had counted 523 refusals | Not checked |
+| `Timeshift.AFullBufferHalts…`, `room_test`, the store's outage after a backlog | A new rule, shared set-up, and a harder timing | Not checked |
