@@ -73,3 +73,5 @@ For release night it gives 9 edges and 181 stream servers, where the manual's ru
 `classes` needs 52% as many streams as viewers on one edge or four, and 61% on eleven, at a tenth of its size. At full size on 60 edges it needs 74%.
 The map spreads a quiet lecture's first seconds over two thirds of the edges, in case a herd comes. So a class of thirty lands on many edges, and only those who find company there are moved home.
 No promise covers so small an audience. Spreading only round a known release time would mend it, but would leave an unannounced herd on one edge.
+
+With real players and TLS, a tenth of `classes` (seed 42) had no refusal or violation on 32 cores at e70ff5a1. On eight cores at b746bac2 it had 8,325 violations and 56 refusals.

@@ -44,3 +44,7 @@ It idled on 1.11 cores, but those few viewers took the nodes to 5.6: a node that
 - A node that slept from its start had not read its gauges, and admitted a class with no idea of its link. It now stays awake until it has.
 - We first gathered streams up to 1.25 times the mean load. A drain in a full cluster then took too long for its test.
 - A promise that ended was too small to be news, so a server kept a tenth of a slot until the next roll call.
+
+## On 32 cores
+
+At e70ff5a1, in one run with seed 9341, the 1,000 nodes idled on 1.41 cores. They carried 20,000 viewers on 10.2, through all three failures, with no violation or refusal.

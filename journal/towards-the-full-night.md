@@ -112,3 +112,27 @@ At f8ce9f7a, with the seeds 9301 to 9303, which were fixed beforehand. All three
 | 9301 | 5,944 | 304 | 796 | 4,102 | 2,651 |
 | 9302 | 6,252 | 320 | 838 | 4,308 | 3,017 |
 | 9303 | 6,256 | 322 | 841 | 4,316 | 3,171 |
+
+## With zones and longer turns
+
+`UNTIL=420 FAULTS=350`, with the seeds 9321 to 9323, in turn, on 32 idle cores.
+
+| | 0.4.0 (e8075461) | 9d202ced |
+|---|---|---|
+| Rate violations | 53,212, 146,803, 70,771 | 0, 0, 0 |
+| Late starts | 184, 323, 152 | 0, 0, 0 |
+| Resume violations | 0, 0, 13 | 0, 0, 0 |
+| Order and fraction violations | 0 | 0 |
+| Refused | 1, 4, 0 | 0, 0, 0 |
+| First frame at the median, ms | 13, 13, 13 | 10, 10, 10 |
+| At p99.9 | 532, 590, 498 | 24, 23, 23 |
+| The slowest | 1,914, 1,677, 1,722 | 187, 181, 174 |
+| Slowest recovery, ms | 2,993, 2,932, 3,621 | 1,272, 1,288, 1,272 |
+| Streams per playing viewer, 300-420 s | 67.3%, 68.0%, 68.0% | 66.6%, 66.9%, 67.2% |
+| Handovers | 2,951, 2,704, 2,266 | 2,626, 3,189, 3,058 |
+| Edges, processor seconds | 4,190, 4,328, 4,236 | 2,305, 2,234, 2,162 |
+| Stream servers | 348, 358, 356 | 191, 184, 177 |
+| Store | 715, 727, 725 | 288, 280, 271 |
+| The whole cluster | 5,269, 5,429, 5,333 | 2,799, 2,712, 2,624: **53.1, 50.0, 49.2%** |
+| Generator | 3,756, 3,765, 3,762 | 2,005, 1,954, 1,899: **53.4, 51.9, 50.5%** |
+| Waiting for the host, s | 6, 13, 5 | 49, 4, 3 |

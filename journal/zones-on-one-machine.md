@@ -44,3 +44,9 @@ Its 3,149 violations of order were all viewers who were sent back. Generators an
 Before any fault, listed students had every frame from their own zone and no video crossed between zones, but for the `distant` run, with 98.7%.
 **Other packets between zones were 10 to 15% of the last hop**, with frames of 128 bytes: saves, standbys' handshakes, and the generator's reading of counters. We did not split that figure.
 From 10 to 30 s after a return, 98.8 to 99.1% of starts were at home. We did not trace the rest.
+
+## On 32 cores
+
+At e70ff5a1, `run.sh kill,isolate,freeze,cut 0.65 --ramp 240 --round-trip 0 --seed 9331` reached 51,500 viewers, and **failed**: 343 rate, 23 start and 2,139 resume violations, and 15 refusals.
+Victims went on within 0.74 s of the kill, 1.30 s of the freeze and 1.72 s of the cut, whose zone held only one replica. All were saved again 21 s after the kill, and 40 s after the isolation.
+The examples that we read all date from the isolation's first seconds. Nothing was traced.
