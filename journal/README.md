@@ -194,4 +194,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [A calm release night](calm-release-night.md) | Seven full-size runs with the new capacity and spreading. A premiere passed, and no night did |
 | [Release night on one machine](one-machine-night.md) | Two runs of three with 53,400 viewers had no violation |
 | [Towards the full night](towards-the-full-night.md) | Shortened nights at a scale of 1, beside 0.4.0 |
+| [Zones on separate machines](zones-on-separate-machines.md) | A zone's cut and the national night, which both failed |
+| [Counting named durations](named-durations.md) | How they are counted, and that 240 is missed |
+| [Earlier figures](earlier-figures.md) | The full tables of runs that the manual gives in brief |
 | [Zones on one machine](zones-on-one-machine.md) | A namespace for each zone, and every run with a zone's failure |

@@ -94,3 +94,17 @@ Reading into reused memory gave the servers −6%, and we kept it.
 
 So one machine shows a small gain, and the other a loss. In both, the edge's video thread also had turns of 2 ms. It now has 1 ms again.
 We had expected nine frames to save an eighth. They saved 2%, so heavy video keeps five.
+
+### Three rounds against nginx
+
+These ran in turn on six cores at `9d202ced`, with no refusal or violation. **The first misses the 0.6 that every round should keep.** nginx alone was not run.
+
+| Seed | Edge | Stream servers | Convoy | nginx with a cache | Ratio |
+|---|---|---|---|---|---|
+| 1 | 180 | 82 | 262 | 434 | 0.604 |
+| 2 | 161 | 75 | 236 | 468 | 0.504 |
+| 3 | 165 | 77 | 242 | 462 | 0.524 |
+
+One later run on five cores, with no nginx beside it, took 245: 170 at the edge and 75 at the servers, against rooflines of 75 and 35.
+In 8 s of its profile, `sendto` was 37% of the edge and 33% of the servers, and `preadv2` 27% of the servers.
+The inner link's cipher was 5% of the edge and 9% of the servers, or about 16 µs. So most of the seventh that sealed media might save would have to come from `sendfile`'s fewer copies.

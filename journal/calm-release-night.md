@@ -73,7 +73,7 @@ The probe also counts a sender's stop in a datagram's delay, which explains more
 | Handovers a viewer-hour | 0.31 | 0.78 | 0.26 |
 | Edges that shed | 1 | 0 | 1 |
 
-[The manual](../docs/scale.md) has their other figures. Before them, two runs of 10,000 viewers on 16 machines had one violation and none, before and after the changes. One of their
+[The last section](#the-last-three-runs-in-full) has their other figures. Before them, two runs of 10,000 viewers on 16 machines had one violation and none, before and after the changes. One of their
 generators was stopped on purpose for up to 180 ms at a time. That let delays pile up to 700 ms, but did not overfill a window in 450 s.
 
 **Run 5's** 19 were on three edges that lost 12 to 27% of their time. 15 were overfull, which led to [a doubt of the quickest transit](piled-up-delays.md#a-queue-that-never-empties).
@@ -101,3 +101,41 @@ We did not run an eighth: we had no fix for run 7's cause, and another try would
 
 `exam-eve`, with 180,000 viewers, has been run at a tenth of its size, at `53b5fb9`. It had no refusal or broken promise, and the 3,224 victims
 of its faults went on within 1.64 s.
+
+## The last three runs in full
+
+The machines are virtual, with two to four AMD EPYC cores. Those that lost most time to their hosts were left out, but some of the rest lost up to 77% for a moment.
+Their traffic goes through tunnels that cost twice the sender's processor time. Viewers use TLS. Each figure is from one run.
+
+**On separate machines the premiere passes, and neither night does**, so the nights' streams do not yet count.
+
+Frames are 128 bytes, and all settings are the defaults. The 200 stream servers share 20 machines. A tenth of the players are
+*distant*: behind a 40 ms round trip with 0.5% loss each way. Each night loses a stream servers' machine, a store replica and an edge.
+The premiere loses its busiest edge 6 s into the herd.
+
+```sh
+convoy workload release-night --seed 2031 --until 1200 > night.csv
+TLS=1 scripts/hosts/bundle.sh hosts night.csv dist/bundle edge.link_mbit_s=RATE stream.link_mbit_s=RATE
+convoy sim --trace night.csv --from 300 --to 1200 --edges 60 --json > sim.json
+scripts/hosts/merge.sh dist/results --from 300 --sim sim.json --failed-hosts 3
+```
+
+| | `release-night`, at `51411b2` | At `547d3ae` | `premiere`, at `f6e38f6` with a draft of `547d3ae` |
+|---|---|---|---|
+| Machines, and edges among them | 143, 60 | 143, 60 | 131, 48 |
+| Stalls that the probe saw | 5,122 | 22,211 | 275 |
+| Near players' rate violations, and those unexplained | 741, **19** | 11,766, **399** | 147, 0 |
+| Their start violations, and those unexplained | 0 | 33, **7** | 0 |
+| Their first frame from the cluster: p99.9, maximum | 207 ms, 474 ms | 237 ms, 887 ms | 199 ms, 302 ms |
+| The slowest recovery | 1.99 s | 1.85 s | 1.80 s |
+| Distant players' violations a viewer-hour | 0.19 | 0.16 | 0.05 |
+| Near players' handovers a viewer-hour | 0.31 | 0.26 | 0.78 |
+| Streams per playing viewer, cluster | 50.5%, 1.9% over the simulation | 50.7%, 2.0% over | 46.9%, 1.7% over |
+| and on the new lecture | 5.35%, 3.8% over | 5.29%, 4.2% over | 4.68%, 1.3% under |
+
+No run had a refusal, or an order or resume violation. The first night's unexplained violations were on three starved edges, and 377 of the second's on two starved
+load generators. Convoy's own load may have shared in the stall that explains one of the premiere's.
+A night peaked at 42,900 streams. Its edges averaged 16 cores, the stream servers 3 and the store 1.
+
+`exam-eve`, with 180,000 viewers, **has not been run at full size**. [Routing](../docs/routing.md#figures) models the control plane up to a million viewers, and [the store's page](../docs/store.md)
+has a shard under the saves of 300,000.

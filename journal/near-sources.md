@@ -40,3 +40,21 @@ Now the hash decides among all that are under 1.25 times the mean load, or under
 
 In virtual time, 600 starts of 100 lectures on eight servers made 174 copies before, and 134 now. It was not measured with a real bucket.
 Edges with different subsets may still prefer different servers for one lecture.
+
+## BBR's pauses
+
+We read the stream servers' sockets with `ss -ti` about four times a second, during `benchmarks/zones/run.sh distant 0.005 --ramp 10` at 14da61da.
+**In 49 of 2,196 samples a busy link's window was at most four packets, with up to 3.7 MB in its queue.** That is how BBR measures the round trip.
+All nine links did so between 5.7 and 6.0 s, during the run's only late start. We had suspected TCP's slow start after idleness.
+
+One run each, with 400 viewers on four cores, of which two were busy. **Neither passes.**
+
+| Links between nodes | Refused | Late starts | Frames from the student's own zone |
+|---|---|---|---|
+| BBR | 0 | One of 532 ms, at 5.5 s | 98.82% |
+| [Reno](../experiments/reno-between-nodes/README.md) | 31, in the first 2 s | Two of up to 583 ms, in the first second | 99.71% |
+
+The pauses probably cost the share at home too, as a player who waits asks a second edge, which is in another zone. Reno's refusals suggest that the padding does not leave its window open.
+BBR stays, also because Reno slows down on a lossy link. Not tried: beginning with BBR, and using Reno while a link is busy and loses nothing.
+
+With 128-byte frames, and the servers and the store 120 ms away, 400 viewers again had no refusal and no violation.

@@ -136,3 +136,10 @@ At f8ce9f7a, with the seeds 9301 to 9303, which were fixed beforehand. All three
 | The whole cluster | 5,269, 5,429, 5,333 | 2,799, 2,712, 2,624: **53.1, 50.0, 49.2%** |
 | Generator | 3,756, 3,765, 3,762 | 2,005, 1,954, 1,899: **53.4, 51.9, 50.5%** |
 | Waiting for the host, s | 6, 13, 5 | 49, 4, 3 |
+
+## A whole night after zones
+
+One night at 14da61da, with seed 9404, **failed**: 87,438 rate and 404 start violations, and one refusal. It had none of order or resume, and its 7,214 victims went on within 1.27 s.
+First frames took 606 ms at p99.9. The mean was 13.3 busy cores, as in the nights that passed, but the busiest 10 s had 28.2, against 17. The host took up to 29% of 10 s.
+The first rate violations' windows end at 744 s. We did not check that the stolen time fell then.
+This is the only whole night since zones were added, so a regression is not ruled out. We did not run it again.

@@ -23,3 +23,36 @@ We did not run the whole night with this cut, as it would most likely have shown
 
 An edge with 3,100 viewers kept its machine 37 to 40% busy, and its tunnel took 0.42 of a core. A generator with 3,300 was 31 to 45% busy, with 0.33 to 0.53 for its tunnel.
 So 3,000 viewers a machine leave both about half idle.
+
+## The national night
+
+**It failed.** [The manual](../docs/scale.md#at-full-size) has the commands and main figures. It ran once, on 234 machines with 703 cores, for about 250 core-hours.
+
+| Machines | By zone |
+|---|---|
+| Generators, each a hundredth of the students, on listed networks | 45, 30, 25 |
+| Edges | 45, 30, 25 |
+| Twelve stream servers of 1,450 slots | 8, 8, 8 |
+| Replicas of two shards, with a director and etcd on one in each zone | 4, 4, 2 |
+
+Ten generators added 40 ms and 0.5% loss to what they sent, so the loss was in one direction only. A stream servers' machine lost power at 517 s, and a replica's at 555 s. The busiest edge was frozen at 565 s.
+
+| | Near players | Distant players |
+|---|---|---|
+| Students | 304,571 | 34,612 |
+| Refusals | 6 `no_slot`, 2 `edge_full`, 1 `slow_stream_server` | 1 `no_slot`, 1 `edge_full` |
+| Rate and start violations | 95,213 and 150 | 6,921 and 3 |
+| Frames stopped with no known failure | 25,102 times | 2,979 times |
+| Starts in their own zone | 98.8% | 98.2% |
+
+5.2 billion frames were checked, and 227,000 viewers were playing in the busiest minute.
+
+The violations do not follow the faults: 8,151 came in the fifth minute, and 8,000 to 15,000 in each from the tenth. The worst eight edges had 29% of the near ones.
+The median machine was 51% busy from 300 s on, and the busiest 66%. 42 of 232 lost at least a tenth of their time to their hosts, and one 26%. At least three of those eight edges lost 17% or more.
+So stolen time is a likely cause, but it is not shown.
+
+Our mistakes:
+
+- **We sized it too tightly.** The rehearsal's machines were 31 to 45% busy at this density. These were not half idle.
+- **Two generators' outputs were not fetched** before the machines were given back. They may have been the largest, and so the worst. The streams are therefore only roughly comparable with the simulation.
+- **`merge.sh` did not finish** in the 150 s that we gave it, so no violation was matched against the probe. The figures are from `convoy report --partial`. The refusals alone rule out a pass.
