@@ -56,3 +56,12 @@ Our mistakes:
 - **We sized it too tightly.** The rehearsal's machines were 31 to 45% busy at this density. These were not half idle.
 - **Two generators' outputs were not fetched** before the machines were given back. They may have been the largest, and so the worst. The streams are therefore only roughly comparable with the simulation.
 - **`merge.sh` did not finish** in the 150 s that we gave it, so no violation was matched against the probe. The figures are from `convoy report --partial`. The refusals alone rule out a pass.
+
+`merge.sh` compared each violation with every stall of its time, on any machine. It now looks them up by machine and path.
+On made-up logs of 200 machines with 279,000 stalls, 10,000 violations took 64 s before and 0.4 s after, with the same verdicts (one run each). Reading and blaming the stalls still take 65 s.
+
+## Release night with its largest zone cut off
+
+The question: once the door no longer refuses on a stale mark, do 90,000 viewers outlast the cut of their largest zone at real distances?
+One machine cannot say, for the reasons under the first question above. The smallest cluster that leaves machines half idle has 1,500 students on each of 60 generators,
+and 64 edges, of which the 35 that survive then hold about 2,300 viewers each. With 20 machines for 200 stream servers and five for the store, that is 149 of three cores.

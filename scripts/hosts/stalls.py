@@ -1,7 +1,7 @@
 """Turns the bare probes' logs into failed machines, and stalls that may explain a violation."""
 
 import re
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
@@ -146,8 +146,9 @@ class Probes:
         stalls = sorted((s for s in stalls if s.length > COVERED), key=lambda stall: stall.start)
         most = {host: self.most_carried(host, stalls, end) for host in machines}
         self.stalls = [replace(stall, blame=self.blame(stall, most)) for stall in stalls]
-        self.starts = [stall.start for stall in self.stalls]
-        self.longest = max((stall.length for stall in self.stalls), default=0)
+        self.by_place: dict[frozenset[str], list[Stall]] = {}
+        for stall in self.stalls:
+            self.by_place.setdefault(frozenset(stall.hosts), []).append(stall)
 
     @staticmethod
     def find_failures(events: list[Stall], peers: dict[str, set[str]]) -> Iterator[tuple[float, str]]:
@@ -193,7 +194,7 @@ class Probes:
                 return f"{host}: {blame}"
         return ""
 
-    def during(self, start: float, end: float) -> list[Stall]:
-        first = bisect_left(self.starts, start - 2 * self.longest - CLOCKS)
-        last = bisect_right(self.starts, end + CLOCKS)
-        return [stall for stall in self.stalls[first:last] if stall.overlaps(start, end)]
+    def during(self, start: float, end: float, places: Iterable[set[str]]) -> list[Stall]:
+        """A place is one machine, or the two ends of a path."""
+        there = (stall for place in places for stall in self.by_place.get(frozenset(place), ()))
+        return sorted((stall for stall in there if stall.overlaps(start, end)), key=lambda stall: stall.start)

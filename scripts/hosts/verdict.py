@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass
+from functools import partial
 
 from results import Json
 from stalls import SENT_AHEAD, Probes, Stall
@@ -22,13 +23,12 @@ def stalls_on_path(violation: Json, player: str, layout: Layout, probes: Probes)
     nodes = [node for node in violation["path"] if node in layout.host_of]
     edges = {layout.host_of[node] for node in nodes if ":" in node}
     servers = {layout.host_of[node] for node in nodes if ":" not in node}
-    during = probes.during(violation["time"], violation["until"])
+    during = partial(probes.during, violation["time"], violation["until"])
 
     def towards(hosts: set[str]) -> list[Stall]:
-        ways = [{host} for host in hosts] + [{host, edge} for host in hosts for edge in edges]
-        return [stall for stall in during if set(stall.hosts) in ways]
+        return during([{host} for host in hosts] + [{host, edge} for host in hosts for edge in edges])
 
-    found = towards({player}) + [s for s in during if len(s.hosts) == 1 and s.hosts[0] in edges]
+    found = towards({player}) + during({edge} for edge in edges)
     if violation["promise"] == "rate":
         found += [stall for stall in towards(servers) if stall.length > SENT_AHEAD]
     else:
