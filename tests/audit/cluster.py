@@ -11,10 +11,12 @@ import subprocess
 import time
 import urllib.request
 from dataclasses import dataclass
+from itertools import cycle
 from pathlib import Path
 from typing import Any
 
-ETCD = "127.0.0.1:2379"
+ETCD_PORT = 2379
+ETCD = f"127.0.0.1:{ETCD_PORT}"
 ADMIN_OFFSET = 1000
 PORTS = {"edge": 7400, "stream": 7500, "store": 7600, "director": 7700}
 
@@ -31,7 +33,9 @@ class Shape:
     edges: int = 4
     directors: int = 1
     tls: bool = False
+    replicas: int = 3
     spare_stores: int = 0
+    zones: tuple[str, ...] = ()  # Each role's nodes are dealt over them. etcd stands outside.
 
 
 def port_of(node: str) -> int:
@@ -47,11 +51,14 @@ class Cluster:
     def __init__(self, program: Path, folder: Path, shape: Shape) -> None:
         self.program, self.folder, self.shape = program, folder, shape
         self.config = folder / "convoy.toml"
-        counts = {"store": 3 + shape.spare_stores, "director": shape.directors}
+        counts = {"store": shape.replicas + shape.spare_stores, "director": shape.directors}
         counts |= {"stream": shape.stream_servers, "edge": shape.edges}
         self.roles = {r: [f"{r}-{n + 1}" for n in range(count)] for r, count in counts.items()}
         self.nodes = ["etcd", *(node for nodes in self.roles.values() for node in nodes)]
-        self.spares = self.roles["store"][3:]
+        self.spares = self.roles["store"][shape.replicas :]
+        self.zone_of = {
+            node: zone for nodes in self.roles.values() for node, zone in zip(nodes, cycle(shape.zones))
+        }
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.down: set[str] = set()
         self.environments: dict[str, dict[str, str]] = {}
@@ -67,6 +74,7 @@ class Cluster:
 
     def settings(self) -> str:
         listed = {r: json.dumps([address_of(n) for n in nodes]) for r, nodes in self.roles.items()}
+        shard = [address_of(node) for node in self.roles["store"] if node not in self.spares]
         lines = [
             "version = 1",
             f'cluster = {{etcd = ["{ETCD}"], directors = {listed["director"]}, '
@@ -75,7 +83,7 @@ class Cluster:
             'library.folder = "library"',
             f"stream.slots = {self.shape.slots}",
             f"edge.capacity = {self.shape.edge_capacity}",
-            f"store.shards = [{json.dumps([address_of(n) for n in self.roles['store'][:3]])}]",
+            f"store.shards = [{json.dumps(shard)}]",
         ]
         if self.shape.tls:
             lines += ['tls.certificate = "keys/tls.crt"', 'tls.authority = "keys/tls.crt"']
@@ -84,6 +92,7 @@ class Cluster:
             for node in nodes:
                 lines += [f"[nodes.{node}]", f'role = "{role}"', f'listen = "{address_of(node)}"']
                 lines += [f'data = "{node}"'] if role == "store" else []
+                lines += [f'zone = "{self.zone_of[node]}"'] if self.zone_of else []
         return "\n".join(lines) + "\n"
 
     def token(self, name: str, admin: bool = False, lasts: float = 3600, **more: object) -> str:
@@ -99,10 +108,13 @@ class Cluster:
         signed = ".".join(encode(json.dumps(part).encode()) for part in parts)
         return f"{signed}.{encode(hmac.digest(secret.encode(), signed.encode(), 'sha256'))}"
 
-    def get(self, url: str, token: str) -> dict[str, Any]:
+    def fetch(self, url: str, token: str) -> bytes:
         request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
         with self.opener.open(request, timeout=1) as response:
-            return dict(json.load(response))
+            return bytes(response.read())
+
+    def get(self, url: str, token: str) -> dict[str, Any]:
+        return dict(json.loads(self.fetch(url, token)))
 
     def stats(self, node: str, token_lasts: float = 3600) -> dict[str, Any]:
         """Empty if the node does not answer."""
@@ -168,14 +180,17 @@ class Cluster:
         for node in nodes:
             self.processes[node].wait()
 
-    def freeze(self, node: str) -> None:
-        self.down.add(node)
-        self.processes[node].send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED)
+    def freeze(self, *nodes: str) -> None:
+        self.down.update(nodes)
+        for node in nodes:
+            self.processes[node].send_signal(signal.SIGSTOP)
+        for node in nodes:
+            os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED)
 
-    def wake(self, node: str) -> None:
-        self.processes[node].send_signal(signal.SIGCONT)
-        self.down.discard(node)
+    def wake(self, *nodes: str) -> None:
+        for node in nodes:
+            self.processes[node].send_signal(signal.SIGCONT)
+        self.down.difference_update(nodes)
 
     def swap_disk(self, node: str, old_copy: Path | None) -> None:
         self.reap(node)
@@ -189,6 +204,9 @@ class Cluster:
 
     def up(self, role: str) -> list[str]:
         return [node for node in self.roles[role] if node not in self.down]
+
+    def members(self, zone: str) -> list[str]:
+        return [node for node, own in self.zone_of.items() if own == zone]
 
     def crashed(self) -> list[str]:
         return [n for n, p in self.processes.items() if n not in self.down and p.poll() is not None]

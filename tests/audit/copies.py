@@ -29,11 +29,15 @@ def frames_file(cluster: Cluster, server: str = "") -> Path:
     return path
 
 
-def give_own_copies(cluster: Cluster) -> None:
+def ingest(cluster: Cluster, *options: str | Path) -> None:
     video = cluster.folder / "lecture.mp4"
     source = ["-f", "lavfi", "-i", "testsrc=size=160x90:rate=25:duration=100"]
     subprocess.run(["ffmpeg", "-nostdin", "-v", "error", *source, str(video)], check=True)
-    cluster.operate("ingest", video)
+    cluster.operate("ingest", video, *options)
+
+
+def give_own_copies(cluster: Cluster) -> None:
+    ingest(cluster)
     for server in cluster.roles["stream"]:
         copy = shutil.copytree(cluster.folder / "library", cluster.folder / f"library{server}")
         cluster.environments[server] = os.environ | {"CONVOY_LIBRARY_FOLDER": str(copy)}

@@ -6,15 +6,20 @@ import os
 import subprocess
 import sysconfig
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
-from cluster import Cluster, port_of
+from cluster import ADMIN_OFFSET, ETCD_PORT, Cluster, port_of
 
 FAKETIME = Path("/usr/lib", sysconfig.get_config_var("MULTIARCH"), "faketime/libfaketimeMT.so.1")
 
 
 def nft(script: str) -> None:
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+def any_of(numbers: Iterable[int]) -> str:
+    return "{ " + ", ".join(map(str, numbers)) + " }"
 
 
 def prepare_cut(node: str) -> None:
@@ -42,7 +47,7 @@ def cut(node: str, sending: bool, receiving: bool) -> None:
 
 def cut_from(*nodes: str) -> None:
     """Drops only what passes between the prepared node and these."""
-    ports = "{ " + ", ".join(str(port_of(node)) for node in nodes) + " }"
+    ports = any_of(map(port_of, nodes))
     rules = [f"tcp dport {ports} tcp sport . tcp dport", f"tcp sport {ports} tcp dport . tcp sport"]
     nft("\n".join(f"add rule ip cut input {rule} @flows drop" for rule in rules))
 
@@ -51,6 +56,42 @@ def cut_port(node: str) -> None:
     """Drops the connections that were made to the node, and leaves those that it made."""
     prepare_cut(node)
     nft("\n".join(f"add rule ip cut input tcp {end}port {port_of(node)} drop" for end in "sd"))
+
+
+def prepare_zone_cuts(cluster: Cluster) -> None:
+    """Before any node starts. From then on, each zone's set has the connections that it dialled."""
+    lines = ["add table ip zones"]
+    for hook in ("input", "output"):
+        lines += [f"add chain ip zones {hook} {{ type filter hook {hook} priority 0; }}"]
+    for zone in cluster.shape.zones:
+        kind = "type inet_service . inet_service; flags dynamic; size 262144;"
+        dials = f"tcp flags syn / syn,ack meta skgid {any_of(map(port_of, cluster.members(zone)))}"
+        lines += [f"add set ip zones {zone} {{ {kind} }}"]
+        lines += [f"add rule ip zones output {dials} add @{zone} {{ tcp sport . tcp dport }}"]
+    nft("\n".join(lines))
+
+
+def cut_zone(cluster: Cluster, zone: str, from_viewers: bool) -> None:
+    """Its nodes still reach each other."""
+
+    def ports(nodes: Iterable[str]) -> list[int]:
+        return [port_of(node) + offset for node in nodes for offset in (0, ADMIN_OFFSET)]
+
+    inside = cluster.members(zone)
+    outside = [ETCD_PORT, *ports(cluster.zone_of.keys() - inside)]
+    rules = []
+    for dialler in cluster.shape.zones:
+        far = any_of(outside if dialler == zone else ports(inside))
+        rules += [f"tcp dport {far} tcp sport . tcp dport @{dialler}"]
+        rules += [f"tcp sport {far} tcp dport . tcp sport @{dialler}"]
+    if from_viewers:
+        edges = any_of(port_of(node) for node in inside if node in cluster.roles["edge"])
+        rules += [f"tcp {end}port {edges}" for end in "sd"]
+    nft("\n".join(f"add rule ip zones input {rule} drop" for rule in rules))
+
+
+def join_zones() -> None:
+    nft("flush chain ip zones input")
 
 
 def tc(line: str) -> str:

@@ -82,7 +82,7 @@ def check_answers(
         failures = [failed for failed in edge_failures if abs(time - failed) < RECOVERY_LIMIT]
         for cut, edge in history.strandings:
             # The record does not say which edge refused a "continue".
-            there = kind == "refused" or found.was_on(edge, cut, time)
+            there = kind == "refused" or found.was_on(edge, cut, max(cut, time))
             if there and -ACKNOWLEDGEMENT_LIMIT < time - cut < STRANDED_LIMIT:
                 failures.append(cut + STRANDED_LIMIT)  # As if their edge failed then.
         if kind == "play":

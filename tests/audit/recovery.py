@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from findings import BACK_OFF_LIMIT, RECOVERY_LIMIT, Findings, Hit, Run
 from history import History, Span, end_of_overlap
+from positions import STRANDED_LIMIT
 from record import ACTIONS, Event
 from saving import REACH
 from screen import CAUSES
@@ -168,6 +169,15 @@ class Recovery:
         edges = (edge for time, edge in self.history.strandings if time < hit.since)
         return any(found.was_on(edge, hit.since, hit.since) for edge in edges)
 
+    def left_a_stranded_edge(self, found: Findings) -> list[Span]:
+        """Such an edge may detach a viewer who can wait. That excuses nothing on the screen."""
+        return [
+            (time, time + RECOVERY_LIMIT)
+            for cut, edge in self.history.strandings
+            for time, _, values in self.between(cut, cut + STRANDED_LIMIT, "feed_lost")
+            if values[0] == "edge_stalled" and found.was_on(edge, time, time)
+        ]
+
     def check_connection(self, found: Findings) -> None:
         """Only the failure of their own edge, or a true lack of slots, may make a viewer ask anew."""
         spans = [(h.since, h.socket) for h in found.hits if h.fault.edges or h.left_out]
@@ -183,7 +193,7 @@ class Recovery:
                 spans.append((hit.since, hit.socket))  # They belong on an edge that can save.
             elif moved and not hit.fault.edges and not hit.left_out:
                 found.broke("reconnect", hit.since, f"{hit.fault.label}: moved to another edge")
-        spans += self.detachments_in_place()
+        spans += self.detachments_in_place() + self.left_a_stranded_edge(found)
         for time, kind, values in self.between(0, math.inf, "feed_lost", "feed_started"):
             dropped = values[0] != "interrupted" if kind == "feed_lost" else values[3] == "true"
             if dropped and end_of_overlap(spans, time, time) is None:

@@ -10,10 +10,12 @@ import checks
 import copies
 import keeping
 import links
+import machine
 import ownership
 import power
 import scripts
 import shortage
+import zones
 from cluster import Cluster
 from faults import CUTS, GAP, fail_carriers, fault_times
 from findings import Findings, Violation
@@ -92,6 +94,19 @@ def in_turn(*faults: tuple[str, str], **more: Any) -> Scenario:
     return Scenario(SETTLED + len(faults) * GAP, partial(fail_carriers, list(faults)), **more)
 
 
+def in_zones(
+    turns: int, script: Callable[[Stage], None], *changes: Callable[[Traffic], None], **more: Any
+) -> Scenario:
+    """Half as many nodes again carry the same traffic, so any two zones are the usual cluster."""
+
+    def adapt(traffic: Traffic) -> None:
+        reshape(traffic, zones=zones.NAMES, stream_servers=30, edges=6, directors=3, replicas=5)
+        for change in changes:
+            change(traffic)
+
+    return Scenario(SETTLED + turns * zones.TURN, script, adapt, machine.prepare_zone_cuts, **more)
+
+
 SCENARIOS = {
     "stream": in_turn(("kill", "stream"), ("freeze", "stream")),
     "edge": in_turn(("kill", "edge"), ("freeze", "edge")),
@@ -160,6 +175,14 @@ SCENARIOS = {
     "link-cuts": Scenario(SETTLED + 3 * GAP + 2, links.link_cuts),
     "drains": Scenario(SETTLED + 2 * links.DRAIN_LIMIT + GAP, links.drains),
     "damaged-lecture": Scenario(42, copies.damaged_copies, prepare=copies.give_own_copies),
+    "zone": in_zones(
+        2, partial(zones.lose_in_turn, ("kill", "freeze")), check=zones.returns_refuse_nobody
+    ),
+    "zone-cut": in_zones(
+        1, partial(zones.lose_in_turn, ("cut off",)), with_tls, partial(restless, 1)
+    ),
+    "zone-and-nodes": in_zones(2, zones.lose_nodes_too),
+    "zone-severed": in_zones(1, zones.sever),
     "burst": Scenario(
         RUSH_PAUSES + 23,
         adapt=burst,

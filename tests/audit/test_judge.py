@@ -36,6 +36,8 @@ ONE_LINK = History(31, [replace(FAULT, via="edge")])
 ANOTHER_LINK = History(31, [replace(FAULT, via="another")])
 STRANDED = replace(HISTORY, strandings=[Stranding(4.5, "edge")])
 TOLD_OF_NO_QUORUM = added(honest(), event(6, "unsaved", 5010, "false"))
+SENT_AWAY = added(s.batched(0.04), event(6, "feed_lost", "edge_stalled"))
+SEVERED = replace(CALM, strandings=STRANDED.strandings)
 UNSAVED = without(s.rewinding(0), "saved", 0, 15)
 IN_A_HANDOVER = changed(s.reconnecting(), "feed_lost", 15, "handover_failed")
 BACK_AT_THE_OLD_EDGE = changed(s.reconnecting("edge"), "feed_lost", 15, "handover_failed")
@@ -61,6 +63,7 @@ HONEST: dict[str, tuple[Record, History]] = {
     "3.7% fast in batches": (s.batched(0.0386), CALM),
     "a cut of one link": (honest(), ONE_LINK),
     "a save on a stranded edge": (without(TOLD_OF_NO_QUORUM, "saved", 5, 5.5), STRANDED),
+    "a viewer whom a stranded edge sends away": (SENT_AWAY, SEVERED),
     "a hiccup after the first frame": (
         delayed(delayed(s.stalling(16), "shown", 16.01, 99, 0.07), "save", 16.1, 99, 0.07),
         HISTORY,
@@ -177,6 +180,8 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (TOLD_OF_NO_QUORUM, HISTORY, "resume: told of no quorum"),
     (TOLD_OF_NO_QUORUM, replace(HISTORY, strandings=[Stranding(4.5, "another")]), "told of no"),
     (added(honest(), event(12, "unsaved", 5010, "false")), STRANDED, "resume: told of no quorum"),
+    (SENT_AWAY, replace(CALM, strandings=[Stranding(4.5, "another")]), "reconnect: edge_stalled"),
+    (delayed(SENT_AWAY, "shown", 6, 99, 1.2), SEVERED, "rate: screen"),
     (without(honest(), "saved", 5, 15), STRANDED, "resume: no acknowledgement"),
     (s.rewinding(), replace(HISTORY, strandings=[Stranding(14, "edge")]), "although the store had"),
     (changed(s.retrying(), "refused", 0, "no_quorum", 1), CALM, "resume: told of no quorum"),

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Upgrades a running cluster as CHANGELOG.md says, under the old release's players.
 
-It fails if an acknowledged position is lost or playback suffers, and says how long saving stopped.
-It needs root, for a network namespace of its own.
+It fails if an acknowledged position or a lecture is lost, or if playback suffers, and says how long
+saving stopped. It needs root, for a network namespace of its own.
 """
 
 import argparse
@@ -17,8 +17,10 @@ from contextlib import closing
 from pathlib import Path
 from threading import Event
 
+import copies
 from bare import LECTURE, Viewer, require, require_saved
 from cluster import Cluster, Shape, address_of
+from record import FRAME_RATE
 
 Positions = dict[tuple[str, int], int]
 VIEWERS = 300
@@ -26,6 +28,7 @@ SECONDS = 75
 ERASED, RETURNED = "erased", "returned"
 FIRST_ISSUER, OTHER_ISSUER = "https://first.example.edu", "https://other.example.edu"
 UNDER_OTHER_ISSUER = {("student-1", 7): 42}
+CAPTIONS = "WEBVTT\n\n00:00:01.000 --> 00:00:02.000\nBuenos días\n"
 
 
 def connect(cluster: Cluster, student: str, lecture: int, edge: str = "edge-1") -> Viewer:
@@ -119,6 +122,35 @@ def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
     cluster.start(*stores)
     cluster.await_ready(*stores)
     return positions
+
+
+def add_lecture(cluster: Cluster) -> copies.Lecture:
+    (captions := cluster.folder / "lecture.vtt").write_text(CAPTIONS)
+    options = ["--title=Redes 7", "--course=NET-101", "--release=2020-02-01T18:00Z", "--language=es"]
+    copies.ingest(cluster, *options, "--captions", captions)
+    return copies.Lecture(cluster)
+
+
+def catalogue_entry(cluster: Cluster) -> dict[str, object]:
+    url, token = f"http://{address_of('edge-1')}/v1/lectures", cluster.token("reader")
+    (entry,) = cluster.get(f"{url}?course=NET-101", token)["lectures"]
+    fields = "id title courses release recording frames picture sound caption_tracks".split()
+    parts = {p: cluster.fetch(f"{url}/{entry['id']}/{p}", token) for p in ("captions", "poster")}
+    return {field: entry[field] for field in fields} | parts
+
+
+def require_frames(cluster: Cluster, lecture: copies.Lecture) -> None:
+    """Viewers share the lecture out, and each compares their part with what was first stored."""
+    seconds = range(0, len(lecture.payloads) // FRAME_RATE, 2)
+
+    def one(second: int) -> None:
+        with closing(lecture.viewer(cluster, f"reader-{second}", second)) as viewer:
+            while viewer.due < (second + seconds.step) * FRAME_RATE:
+                viewer.expect("frames")
+                viewer.send("beat")
+
+    with ThreadPoolExecutor(len(seconds)) as threads:
+        list(threads.map(one, seconds))
 
 
 def keep_saving(cluster: Cluster, student: str, stop: Event) -> tuple[int, float]:
@@ -215,11 +247,17 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     issuers = not options.no_issuer
     if issuers:
         name_issuer(cluster, FIRST_ISSUER)
+    lecture = add_lecture(cluster)
     cluster.start(*cluster.nodes)
     cluster.await_ready(*cluster.nodes)
+    entry = catalogue_entry(cluster)
     before = fill(cluster, options.sample, issuers)
     positions = before | upgrade(cluster, options.new.resolve(), options.old)
     require_all(cluster, positions)
+    require_frames(cluster, lecture)
+    cluster.operate("lectures", "extras")
+    require_frames(cluster, lecture)
+    require(catalogue_entry(cluster) == entry, "the lecture's entry has changed")
     positions |= {key: 3 for key in before}
     save(cluster, positions)
     require_refusal(cluster, options.old)
@@ -230,7 +268,7 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     if issuers:
         serve(cluster, OTHER_ISSUER)
         require_all(cluster, UNDER_OTHER_ISSUER)
-    print(f"all {len(positions)} positions are right")
+    print(f"all {len(positions)} positions and {len(lecture.payloads)} stored frames are right")
 
 
 def main() -> int:

@@ -21,7 +21,7 @@ class Sample(NamedTuple):
     time: float
     used_slots: float
     promised_slots: float  # To viewers who play from their buffers, and to victims.
-    live_slots: int
+    live_slots: int  # No more than would be left without a zone.
     fullest_edge: int  # In viewers.
     largest_edge_mib: int
     busiest: float  # The highest `fullness`.
@@ -52,6 +52,8 @@ class Watch:
 
     def sample_nodes(self, end: float, slowest_speed: float) -> None:
         cluster, slots = self.cluster, self.cluster.shape.slots
+        most_servers, zones = cluster.shape.stream_servers, len(cluster.shape.zones)
+        most_servers -= most_servers // zones if zones else 0
         while not self.over.wait(self.interval) and self.now() < end:
             servers = [stats for node in cluster.up("stream") if (stats := cluster.stats(node))]
             for stats in servers:
@@ -64,7 +66,7 @@ class Watch:
                     self.now(),
                     sum(stats["used_slots"] for stats in servers),
                     sum(stats["promised_slots"] for stats in servers),
-                    len(servers) * slots,
+                    min(len(servers), most_servers) * slots,
                     max((stats["viewers"] for stats in loads), default=0),
                     max(map(cluster.resident_mib, edges), default=0),
                     max(map(fullness, loads), default=0),
