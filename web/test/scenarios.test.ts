@@ -118,7 +118,8 @@ class Stage implements Environment {
         const reason = first as RefusalReason;
         const [retry_ms, everywhere] = [Number(rest[0] ?? 1000), rest[1] === "everywhere"];
         const also_try = everywhere ? undefined : rest[1];
-        return this.say(edge, { type: "refused", request, reason, retry_ms, everywhere, also_try });
+        const refusal = { request, reason, retry_ms, everywhere, also_try };
+        return this.say(edge, { type: "refused", short_of: "slots", ...refusal });
       }
       case "idles":
         for (let left = Number(first); left > 0; left -= 1000) {

@@ -135,7 +135,7 @@ void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
     // The present edge may still admit it, which would end the frames that a refusal leaves
     // playing.
     const bool must_wait = flowing() && asked_present_edge() && !is_present(link);
-    tell(now, requester_.on_refused(now, link, *refused, must_wait));
+    tell(now, requester_.on_refused(now, link, *refused, trusted_link(), must_wait));
   } else if (const auto sequence = answered_save(message)) {
     watch_.on_save_answered(now, *sequence);
     // An edge that the viewer has left, or that has sent its viewers away, may be the only one that

@@ -42,6 +42,23 @@ bool Request::exhausted(Time now) const {
   return (attempts_.empty() && next_edge_ == edges_.size()) || (edge_full_ && refuse_at_ <= now);
 }
 
+bool Request::take_as_decline(const Address& edge, const wire::Refused& refused,
+                              const EdgeLink* present) {
+  const bool has_room = refused.reason == wire::RefusalReason::kEdgeFull &&
+                        refused.short_of == wire::Shortage::kNone &&
+                        refused.cause == wire::Cause::kNone && !refused.everywhere;
+  if (!has_room || play_.reason != wire::PlayReason::kSeek ||
+      std::ranges::count(decliners_, edge) != 0) {
+    return false;
+  }
+  decliners_.push_back(edge);
+  std::erase(fallbacks_, edge);
+  auto turn = edges_.begin() + static_cast<std::ptrdiff_t>(next_edge_);
+  if (turn != edges_.end() && present != nullptr && *turn == present->address()) ++turn;
+  edges_.insert(turn, edge);
+  return true;
+}
+
 void Request::on_edge_full(Time now, const wire::Refused& refused) {
   if (!edge_full_ || edge_full_->retry < refused.retry) edge_full_ = refused;
   const auto unneeded = std::ranges::remove_if(

@@ -40,6 +40,9 @@ class Request {
   // Drops overdue edges and asks the next one if that is due: over `present` or a kept link, if one
   // leads there.
   void advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeChooser& chooser);
+  // A crowded edge has room, and declines a seek only once on a connection. So it is asked again,
+  // after the `present` edge if that is next. Returns false for any other refusal.
+  bool take_as_decline(const Address& edge, const wire::Refused& refused, const EdgeLink* present);
   void on_edge_full(Time now, const wire::Refused& refused);
   // For an edge that a refusal names. The first few are asked after the route's, but before
   // suspects.
@@ -76,6 +79,7 @@ class Request {
   std::vector<Address> edges_;
   std::vector<Address> fallbacks_;
   std::vector<Address> extras_;
+  std::vector<Address> decliners_;
   Time began_;
   Duration hurry_{};  // For so long, one more dial may keep the promise.
   Time answer_by_;

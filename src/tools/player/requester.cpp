@@ -76,7 +76,7 @@ std::optional<Requester::Admission> Requester::on_admitted(Time now, LinkId link
 
 std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
                                                         const wire::Refused& refused,
-                                                        bool must_wait) {
+                                                        const EdgeLink* trusted, bool must_wait) {
   if (!request_ || request_->play().request != refused.request) return std::nullopt;
   forget_full_cluster();
   on_heard();
@@ -88,11 +88,15 @@ std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
   // The cluster is starting. Each other edge would cost a handshake to say the same.
   if (refused.cause == wire::Cause::kNoStreamServer && now < unheard_at_ + timing::kGiveUp)
     request_->ask_no_others();
+  const EdgeLink* asked = request_->find(link);
+  const bool declined =
+      asked != nullptr && request_->take_as_decline(asked->address(), refused, trusted);
   auto refuser = request_->release(link);
   if (asking()) {
     if (refuser && request_->is_on_route(refuser->address())) kept_.keep(std::move(refuser));
     if (!refused.also_try.empty()) request_->also_try(now, refused.also_try, chooser_);
   }
+  if (declined) return std::nullopt;
   // An edge whose clock is slow does not find a lecture that has just been released.
   const bool others_may_admit =
       refused.reason == wire::RefusalReason::kNotFound ||

@@ -51,7 +51,7 @@ class Requester {
   // These two return a refusal once it is the answer to what the viewing waits for. With
   // `must_wait`, the edges that have been asked are heard out whatever the reason.
   std::optional<Refusal> on_refused(Time now, LinkId link, const wire::Refused& refused,
-                                    bool must_wait);
+                                    const EdgeLink* trusted, bool must_wait);
   std::optional<Refusal> give_up_if_exhausted(Time now);
   void on_close(LinkId link);
   void advance(Time now, EdgeLink* trusted);

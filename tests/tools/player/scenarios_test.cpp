@@ -106,7 +106,8 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
       nlohmann::json refused{{"type", "refused"},
                              {"request", edge.plays.back().request},
                              {"reason", take<std::string>(line)},
-                             {"retry_ms", take<int>(line, 1000)}};
+                             {"retry_ms", take<int>(line, 1000)},
+                             {"short_of", "slots"}};
       const auto last = take<std::string>(line);
       refused["everywhere"] = last == "everywhere";
       if (!last.empty() && last != "everywhere") refused["also_try"] = last;

@@ -304,7 +304,7 @@ export class Feed implements LinkEvents {
     this.unreadable = refused.short_of === "media";
     // The present edge may still admit it, which would end the frames that a refusal leaves playing.
     const mustWait = this.flowing && this.askedPresentEdge && link !== this.link;
-    this.tell(this.requester.onRefused(link, refused, mustWait));
+    this.tell(this.requester.onRefused(link, refused, this.trustedLink, mustWait));
   }
 
   private tell(refused: Refused | undefined): void {

@@ -41,7 +41,8 @@ export class Request {
   /** Still to be asked. */
   private edges: string[];
   private readonly route: string[];
-  private readonly fallbacks: string[];
+  private fallbacks: string[];
+  private readonly decliners = new Set<string>();
   private readonly extras = new Set<string>();
   /** The latest edge was asked because an earlier one was silent. */
   private hedged = false;
@@ -155,6 +156,20 @@ export class Request {
 
   askNoOthers(): void {
     this.edges.length = 0;
+  }
+
+  /**
+   * A crowded edge has room, and declines a seek only once on a connection. So it is asked again,
+   * after the `present` edge if that is next. Returns false for any other refusal.
+   */
+  takeAsDecline(edge: string, refused: Message<"refused">, present?: Link): boolean {
+    const hasRoom =
+      refused.reason === "edge_full" && !refused.short_of && !refused.cause && !refused.everywhere;
+    if (!hasRoom || this.play.reason !== "seek" || this.decliners.has(edge)) return false;
+    this.decliners.add(edge);
+    this.fallbacks = this.fallbacks.filter((each) => each !== edge);
+    this.edges.splice(present && this.edges[0] === present.edge ? 1 : 0, 0, edge);
+    return true;
   }
 
   onEdgeFull(refused: Message<"refused">, handshake: number): void {

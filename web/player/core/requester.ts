@@ -157,7 +157,12 @@ export class Requester {
    * This and the next return a refusal once it is the answer to what the viewing waits for. With
    * `mustWait`, the edges that have been asked are heard out whatever the reason.
    */
-  onRefused(link: Link, refused: Message<"refused">, mustWait: boolean): Refused | undefined {
+  onRefused(
+    link: Link,
+    refused: Message<"refused">,
+    trusted: Link | undefined,
+    mustWait: boolean,
+  ): Refused | undefined {
     if (this.request?.id !== refused.request) return undefined;
     this.forgetFullCluster();
     this.onHeard();
@@ -175,6 +180,7 @@ export class Requester {
     if (!this.asking || !this.request.isOnRoute(link.edge)) this.request.giveUpOn(link);
     else if (this.request.release(link)) this.kept.keep(link);
     if (this.asking && refused.also_try) this.request.alsoTry(refused.also_try, this.routes);
+    if (this.request.takeAsDecline(link.edge, refused, trusted)) return undefined;
     // An edge whose clock is slow does not find a lecture that has just been released.
     const othersMayAdmit =
       refused.reason === "not_found" || (refused.reason === "edge_full" && !refused.everywhere);
