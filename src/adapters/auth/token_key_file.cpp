@@ -9,14 +9,13 @@
 #include "adapters/auth/sign_in.h"
 #include "adapters/crypto/crypto.h"
 #include "base/core/clock.h"
+#include "base/core/complaints.h"
 
 namespace convoy::auth {
 namespace {
 
 using nlohmann::json;
 
-// Anybody can cause refusals, at any rate.
-constexpr Duration kLogEachReasonEvery = 10s;
 constexpr std::size_t kLoggedBytesOfAField = 100;
 // The store has them all.
 constexpr std::size_t kMostUsedLinks = 100'000;
@@ -172,7 +171,7 @@ void TokenKeyFile::note_refusal(const TokenFault& fault, std::string_view detail
   Shared::Tally& tally = shared_->refusals.at(fault.code);
   ++tally.count;
   if (now < tally.quiet_until) return;
-  tally.quiet_until = now + kLogEachReasonEvery;
+  tally.quiet_until = now + kComplaintPeriod;
   spdlog::warn("refused as {} ({} so far): {}{}", fault.code, tally.count, detail,
                describe_token(token));
 }

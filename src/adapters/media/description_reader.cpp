@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "adapters/media/in_parallel.h"
+#include "adapters/media/threads.h"
 #include "adapters/s3/client.h"
 #include "base/core/time.h"
 
@@ -12,7 +13,6 @@ namespace {
 
 using Reading = DescriptionReader::Reading;
 
-constexpr Duration kHungAfter = 2s;
 constexpr std::size_t kMostHung = 1024;  // Each keeps a thread.
 
 Reading read_one(const Storage& storage, LectureId id) {

@@ -5,14 +5,12 @@
 #include "adapters/media/bucket.h"
 #include "adapters/media/cached_source.h"
 #include "adapters/media/kept_recordings.h"
+#include "adapters/media/threads.h"
 
 namespace convoy::media {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-// Longer than it takes to give up on a description that hangs.
-constexpr Duration kLongestFolderScan = 10s;
 
 class NoFrames : public FrameReader {
  public:
@@ -109,7 +107,8 @@ class DiskLibrary::State {
     lock.unlock();
     for (const auto& [editions, receipt] : lessons) scanner_->learn(editions);
     scanner_->rely_on_others(relies);
-    scan_due_ = Clock::now() + kLongestFolderScan;
+    // Longer than it takes to give up on a description that hangs.
+    scan_due_ = Clock::now() + 5 * kHungAfter;
     const auto latest = scanner_->scan();
     scan_due_ = Clock::time_point::max();
     if (latest != std::exchange(scanned_, latest) || (kept_ && kept_->lost())) adopt(latest);

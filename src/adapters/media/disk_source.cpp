@@ -4,6 +4,7 @@
 
 #include "adapters/media/media_folder.h"
 #include "adapters/media/page_cache_cursor.h"
+#include "base/core/complaints.h"
 
 namespace convoy::media {
 namespace {
@@ -13,8 +14,6 @@ constexpr std::size_t kDiskThreads = 12;
 // So a file that hangs takes only a few threads, however many streams want it.
 constexpr int kReadsPerLecture = 3;
 constexpr Duration kWaitForTurn = 2ms;
-constexpr Duration kHungAfter = 2s;
-constexpr Duration kReportEvery = 10s;
 
 bool lacks_descriptors(const std::exception& error) {
   const auto* system = dynamic_cast<const std::system_error*>(&error);
@@ -29,7 +28,7 @@ void Failures::report(LectureId lecture, std::string_view problem) {
   const auto now = std::chrono::steady_clock::now();
   const std::scoped_lock lock(mutex_);
   const auto [last, first] = reported_.try_emplace(lecture, now);
-  if (!first && now - last->second < kReportEvery) return;
+  if (!first && now - last->second < kComplaintPeriod) return;
   last->second = now;
   spdlog::error("cannot play lecture {}: {} ({} reads have failed)", lecture, problem, count);
 }
@@ -51,7 +50,7 @@ void Failures::report_outage(const std::string& problem) {
   const std::scoped_lock lock(mutex_);
   if (now >= outage_until_) spdlog::error("{}", problem);
   outage_ = problem;
-  outage_until_ = now + kReportEvery;
+  outage_until_ = now + kComplaintPeriod;
 }
 
 std::optional<std::string> Failures::outage() const {

@@ -11,6 +11,9 @@
 
 namespace convoy::media {
 
+// A file hangs if it has kept its readers waiting for this long.
+inline constexpr Duration kHungAfter = 2s;
+
 // Threads that drop their queue when they are destroyed.
 class Threads {
  public:

@@ -21,22 +21,19 @@
 #include "adapters/net/listener.h"
 #include "adapters/net/node_link.h"
 #include "adapters/net/socket_threads.h"
+#include "adapters/net/stall.h"
 #include "adapters/net/stopwatch.h"
 #include "adapters/net/tcp_connection.h"
 #include "adapters/net/viewer_link.h"
 #include "base/core/invariant.h"
 #include "base/core/prefetch.h"
+#include "base/core/promises.h"
 
 namespace convoy::net {
 namespace {
 
 namespace asio = boost::asio;
 
-// How long socket events may keep the actors waiting after a stall.
-constexpr Duration kCatchUpTime = 100ms;
-constexpr Duration kStall = 100ms;
-// A loop that never catches up must still notice dead peers in time for a 3 s recovery.
-constexpr Duration kLongestReadingLag = 1500ms;
 // When a host pauses its virtual machines, peers stop and wake together with this process. So after
 // a pause that is long enough to look like their failure, they get time to speak.
 constexpr Duration kSharedPause = 250ms;
@@ -103,7 +100,7 @@ struct EventLoop::State {
       const Time time = now();
       if (time - std::exchange(batch.heard_until, time) > kStall && !catching_up) {
         catching_up = true;
-        end = time + kCatchUpTime;
+        end = time + kStall;
       } else if (batch.drained || time >= end) {
         return batch;
       }
@@ -246,7 +243,8 @@ void EventLoop::add(Actor& actor) { state_->actors.push_back(&actor); }
 void EventLoop::remove(Actor& actor) { std::ranges::replace(state_->actors, &actor, nullptr); }
 
 Time EventLoop::read_until(Time now) const {
-  return std::clamp(state_->last_drained, now - kLongestReadingLag, now);
+  // A loop that never catches up must still notice dead peers in time.
+  return std::clamp(state_->last_drained, now - promise::kRecovery / 2, now);
 }
 
 void EventLoop::run() {

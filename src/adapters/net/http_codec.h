@@ -11,6 +11,10 @@
 
 namespace convoy::net {
 
+// For a handler to reply, and again for the client to read the reply and finish its next request.
+// A stream has as long for each part.
+inline constexpr Duration kExchangeTimeout = 30s;
+
 enum class ParseState : std::uint8_t { kIncomplete, kDone, kMalformed, kTooLarge };
 
 // Each parser reads one message. `put` returns how many bytes it used.

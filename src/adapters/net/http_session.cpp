@@ -7,10 +7,6 @@
 namespace convoy::net {
 namespace {
 
-// For a handler to reply, and again for the client to read the reply and finish its next request.
-// A stream has as long for each part.
-constexpr Duration kExchangeTimeout = 30s;
-
 // No answer depends on cookies, so asking is harmless: the answer itself says who may read it.
 HttpResponse preflight_response() {
   return {.headers = {{"Access-Control-Allow-Methods", "GET"},

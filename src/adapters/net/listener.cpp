@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 
 #include "adapters/net/http_codec.h"
+#include "adapters/net/stall.h"
 #include "adapters/net/stopwatch.h"
 #include "base/core/invariant.h"
 
@@ -19,8 +20,6 @@ constexpr int kAcceptsPerTurn = 256;
 constexpr std::size_t kMostWaiting = 10'000;
 constexpr std::size_t kLeastQueuedInKernel = 2 * Listener::kGreetingsPerTurn;
 constexpr Duration kLookForRoom = 1ms;
-// A loop that never catches up still takes a turn this often.
-constexpr Duration kLongestGivingWay = 100ms;
 constexpr Duration kPauseAfterFailure = 10ms;
 constexpr rlim_t kMostFilesKept = 4096;
 
@@ -113,7 +112,7 @@ Time Listener::poll(Time now) {
 Time Listener::greet_some(Time now) {
   if (waiting_.empty()) return kNever;
   giving_way_since_ = std::min(giving_way_since_, now);
-  if (caught_up_ == nullptr || *caught_up_ || now >= giving_way_since_ + kLongestGivingWay) {
+  if (caught_up_ == nullptr || *caught_up_ || now >= giving_way_since_ + kStall) {
     giving_way_since_ = kNever;
     const std::size_t staying = waiting_.size() - std::min(room_(), waiting_.size());
     for (const auto [link, socket] : std::span(waiting_).subspan(staying)) on_accept_(link, socket);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core/complaints.h"
+
 namespace convoy::net {
 
 void ThrottledLog::warn(Time now, std::string_view message) {
@@ -11,7 +13,7 @@ void ThrottledLog::warn(Time now, std::string_view message) {
   }
   spdlog::warn("{}{}", message, skipped_ == 0 ? "" : fmt::format(" (and {} like it)", skipped_));
   skipped_ = 0;
-  quiet_until_ = now + 10s;
+  quiet_until_ = now + kComplaintPeriod;
 }
 
 }  // namespace convoy::net

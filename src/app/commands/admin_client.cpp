@@ -7,11 +7,11 @@
 #include "adapters/auth/key_folder.h"
 #include "adapters/auth/tokens.h"
 #include "adapters/net/http.h"
+#include "protocol/routing/control_link.h"
 
 namespace convoy {
 namespace {
 
-constexpr Duration kElectionTime = 8s;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kRetryInterval = 250ms;
 constexpr int kConflict = 409;
@@ -48,7 +48,7 @@ nlohmann::json AdminClient::call(const std::string& method, const std::string& p
   const std::string token =
       auth::TokenKeys::load(token_keys_)
           .issue_admin("operator", std::chrono::system_clock::now() + 10min, auth::Scope::kOperate);
-  const auto deadline = std::chrono::steady_clock::now() + kElectionTime;
+  const auto deadline = std::chrono::steady_clock::now() + 2 * control::kTimeToFindDirector;
   while (true) {
     const Address director = directors_.front();
     const net::HttpResult result =

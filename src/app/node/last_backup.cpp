@@ -2,11 +2,12 @@
 
 #include <charconv>
 
+#include "roles/director/rounds.h"
+
 namespace convoy::node {
 namespace {
 
 constexpr const char* kKey = "/convoy/v1/backup";
-constexpr Duration kCallInterval = 10s;
 
 }  // namespace
 
@@ -29,7 +30,7 @@ Time LastBackup::poll(Time now) {
       if (stored_ != 0) known_ = stored_;
     });
   }
-  return next_call_ = now + kCallInterval;
+  return next_call_ = now + kReadBackEvery;
 }
 
 }  // namespace convoy::node

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "adapters/auth/key_folder.h"
+#include "adapters/net/stall.h"
 #include "app/node/edge_threads.h"
 #include "app/node/memory_file.h"
 #include "app/node/node_identity.h"
@@ -21,8 +22,6 @@ constexpr Duration kGatherTime = 4ms;
 
 constexpr Duration kReviewPeriod = 100ms;
 constexpr int kIdleReviewPeriods = 10;
-// A stall this long uses up the rate promise's margin.
-constexpr Duration kNotableStall = 100ms;
 // Even an empty node waits until the map that leaves it out has reached everyone.
 constexpr Duration kShortestDrain = 1500ms;
 // What systemd is asked to allow beyond the drain, before it kills the process.
@@ -154,7 +153,7 @@ Time Node::poll(Time now) {
   if (now < next_review_) return review_by_;
   const Duration stall = now - review_by_;
   longest_stall_ = std::max(longest_stall_, stall);
-  if (stall > kNotableStall) spdlog::warn("the process stalled for {} ms", stall / 1ms);
+  if (stall > net::kStall) spdlog::warn("the process stalled for {} ms", stall / 1ms);
 
   if (std::string current = obstacle().value_or(""); current != condition_.obstacle) {
     spdlog::info("{}", current.empty() ? "ready" : "not ready: " + current);

@@ -7,13 +7,11 @@
 #include "app/node/platform_key_follower.h"
 #include "app/node/sign_out_follower.h"
 #include "app/studio/studio.h"
+#include "base/core/promises.h"
 #include "roles/store/store_client.h"
 
 namespace convoy::node {
 namespace {
-
-// Longer than the store takes to give up, so it ends only when the loop has stopped.
-constexpr Duration kLongestLookUp = 5s;
 
 class StudioService final : public Service, LinkHandler {
  public:
@@ -80,7 +78,8 @@ class StudioService final : public Service, LinkHandler {
       store::find_link(net::EventLoop::now(), store_, link,
                        [answer](Time /*now*/, bool found) { answer->set_value(found); });
     });
-    if (used.wait_for(kLongestLookUp) != std::future_status::ready)
+    // Longer than the store takes to give up, so it ends only when the loop has stopped.
+    if (used.wait_for(5 * promise::kLongestSave) != std::future_status::ready)
       throw std::runtime_error("the studio is stopping");
     return used.get() ? auth::fault::kUsedLink : verdict;
   }

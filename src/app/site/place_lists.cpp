@@ -4,13 +4,13 @@
 
 #include "app/site/lecture_lists.h"
 #include "app/site/lecture_site.h"
+#include "base/core/promises.h"
 
 namespace convoy {
 namespace {
 
 // So much of the allowance may be spent at once.
 constexpr Duration kBurst = 250ms;
-constexpr Duration kPatience = 1s;
 
 // Empty if the text is anything but ids with commas between them.
 std::set<LectureId> parse_ids(std::string_view text) {
@@ -52,7 +52,7 @@ void PlaceLists::answer(Time now, const Grant& grant, net::HttpFields query,
   const auto gathered = std::make_shared<Gathered>(Gathered{ids.size()});
   if (ids.empty()) reply({.body = gathered->answer.dump()});
   for (const LectureId id : ids) {
-    store_.read(now, {grant.student, id}, now + kPatience,
+    store_.read(now, {grant.student, id}, now + promise::kLongestSave,
                 [gathered, id, reply](Time, const PositionStore::Result& result) {
                   if (result.quorum) {
                     gathered->answer["places"][std::to_string(id)] =

@@ -14,7 +14,6 @@ namespace {
 
 using State = uploads::Upload::State;
 
-constexpr Duration kLookEvery = 2s;
 constexpr Duration kBeatEvery = 1s;
 constexpr Duration kAbandonedAfter = 15s;
 // Time for another studio to take the upload.

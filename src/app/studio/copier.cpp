@@ -12,7 +12,6 @@
 namespace convoy::studio {
 namespace {
 
-constexpr Duration kLookEvery = 2s;
 constexpr Duration kRestAfterFailure = 10min;
 
 }  // namespace

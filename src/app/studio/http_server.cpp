@@ -10,6 +10,7 @@
 #include <list>
 #include <thread>
 
+#include "adapters/net/http_codec.h"
 #include "base/config/config.h"
 
 namespace convoy::studio {
@@ -24,7 +25,6 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t kMostConnections = 500;
 constexpr std::size_t kReadBytes = 64 << 10;
 constexpr Duration kTimeForHeader = 10s;
-constexpr Duration kLongestSilence = 30s;
 // Closing on unread bytes resets the connection, which could cost the client its answer.
 constexpr Duration kLinger = 2s;
 
@@ -116,12 +116,12 @@ class Exchange final : public Body {
   }
 
   std::string read(std::size_t most) override {
-    stream_.allow(kLongestSilence);
+    stream_.allow(net::kExchangeTimeout);
     if (std::exchange(awaits_consent_, false)) stream_.write("HTTP/1.1 100 Continue\r\n\r\n");
     std::string bytes(std::min<std::uint64_t>(most, length().value_or(most)), '\0');
     auto& room = parser_.get().body();
     room = {.data = bytes.data(), .size = bytes.size()};
-    while (!done() && room.size > 0 && advance()) stream_.allow(kLongestSilence);
+    while (!done() && room.size > 0 && advance()) stream_.allow(net::kExchangeTimeout);
     bytes.resize(bytes.size() - room.size);
     return bytes;
   }
@@ -145,7 +145,7 @@ class Exchange final : public Body {
     std::ostringstream text;
     text << header.base();
     if (parser_.get().method() != http::verb::head) text << response.content();
-    stream_.allow(kLongestSilence);
+    stream_.allow(net::kExchangeTimeout);
     if (!stream_.write(text.view())) return false;
     stream_.allow(kLinger);
     while (!done() && !broken_) stream_.read_some(unread_.prepare(kReadBytes), broken_);

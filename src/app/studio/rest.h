@@ -6,6 +6,9 @@
 
 namespace convoy::studio {
 
+// A studio's threads look this often for work that others have left in the storage.
+inline constexpr Duration kLookEvery = 2s;
+
 // Sleeps. False, and at once, if the thread is to stop.
 inline bool rest(const std::stop_token& stop, Duration time) {
   std::mutex unshared;

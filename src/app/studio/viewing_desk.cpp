@@ -9,7 +9,6 @@
 namespace convoy::studio {
 namespace {
 
-constexpr Duration kShortestRest = 2s;
 constexpr Duration kLongestRest = 5min;
 // Filing many batches takes no more writes than filing one, so a busy studio does it less often.
 constexpr int kRestForEachOfWork = 9;
@@ -55,8 +54,8 @@ viewings::Answer ViewingDesk::answer(const viewings::Question& question) const t
 void ViewingDesk::keep_filing(const std::stop_token& stop) const {
   Time next_forgetting = monotonic_now();
   bool failing = false;
-  for (Duration pause = kShortestRest; rest(stop, pause);) {
-    pause = kShortestRest;
+  for (Duration pause = kLookEvery; rest(stop, pause);) {
+    pause = kLookEvery;
     try {
       if (monotonic_now() >= next_forgetting) {
         next_forgetting = monotonic_now() + 1h;

@@ -7,8 +7,6 @@ namespace {
 
 using Kind = FeedOrder::Kind;
 
-// Video held back from a request's patience: time to be refused, or to lose an edge, and ask again.
-constexpr Duration kReserve = 3s;
 // A shorter wait is not worth closing a stream and opening another.
 constexpr Duration kLeastUsefulWait = 5s;
 // A paused viewer needs no frames. Its resume replaces the request.
@@ -20,7 +18,8 @@ bool holds_screen(const BufferState& state) {
 
 Duration playing_patience(const BufferState& state) {
   const double seconds = (state.end - state.screen) / nominal_frames_per_second(state.speed);
-  return std::max(from_seconds(seconds) - kReserve, kLeastPatience);
+  // What is held back is time to be refused, or to lose an edge, and ask again.
+  return std::max(from_seconds(seconds) - kLeastVideoWithNoStream, kLeastPatience);
 }
 
 bool seeks_company(const BufferState& state) {
@@ -43,7 +42,7 @@ Duration patience(const BufferState& state) {
 }
 
 Frame timeshift_capacity(Duration length) {
-  if (length < kReserve + kLeastUsefulWait) return 0;
+  if (length < kLeastVideoWithNoStream + kLeastUsefulWait) return 0;
   return static_cast<Frame>(to_seconds(length) * kFramesPerSecond);
 }
 

@@ -15,6 +15,10 @@ namespace convoy::control {
 inline constexpr Duration kBeatInterval = 500ms;
 // Three beats in a row are missing, and the third is well overdue.
 inline constexpr Duration kSilenceLimit = 1800ms;
+// A node reports at every second beat, so it has missed one and is late with the next.
+inline constexpr Duration kReportLifetime = 5 * kBeatInterval;
+// Longer than an election takes.
+inline constexpr Duration kTimeToFindDirector = 4s;
 // A member waits up to this long on a director that has not spoken, and then dials it afresh.
 inline constexpr Duration kLongestWait = 10s;
 

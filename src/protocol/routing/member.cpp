@@ -13,8 +13,6 @@
 namespace convoy {
 namespace {
 
-// Longer than an election takes.
-constexpr Duration kRecallMapAfter = 4s;
 // Longer than a cluster's nodes take to stop, one after another.
 constexpr Duration kForgetNodeAfter = 10min;
 constexpr Duration kPauseAfterRejection = 2s;
@@ -181,7 +179,7 @@ Time Member::consult_witnesses(Time now) {
 Time Member::tend_link(Time now) {
   if (link_ != 0 && now >= last_heard_ + control::kLongestWait) give_up_link(now);
   first_poll_ = std::min(first_poll_, now);
-  if (!joined_ && now >= first_poll_ + kRecallMapAfter) editions_.stop_waiting();
+  if (!joined_ && now >= first_poll_ + control::kTimeToFindDirector) editions_.stop_waiting();
   if (link_ == 0) return std::min(call_directors(now), recall_map(now));
   const Time deadline = last_heard_ + control::kSilenceLimit;
   if (now >= deadline) {
@@ -209,7 +207,8 @@ Time Member::tend_link(Time now) {
 Time Member::recall_map(Time now) {
   if (turned_away_ || !router_.map().nodes.empty() || config_.memory.map.nodes.empty())
     return kNever;
-  if (now < first_poll_ + kRecallMapAfter) return first_poll_ + kRecallMapAfter;
+  if (now < first_poll_ + control::kTimeToFindDirector)
+    return first_poll_ + control::kTimeToFindDirector;
   spdlog::warn("{} hears no director; carrying on with the map from before its restart",
                config_.self.name);
   ClusterMap map = config_.memory.map;

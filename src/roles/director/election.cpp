@@ -8,7 +8,6 @@ namespace convoy {
 namespace {
 
 constexpr Duration kLeaseLifetime = 2s;  // The shortest that etcd grants.
-constexpr Duration kRoundInterval = 400ms;
 
 }  // namespace
 
@@ -16,7 +15,7 @@ void Election::poll(Time now, bool standing) {
   if (!standing) elected_ = false;
   if (!standing || busy_ || now < next_round_) return;
   busy_ = true;
-  next_round_ = now + kRoundInterval;
+  next_round_ = now + kLeaseLifetime / 5;
   if (lease_) {
     renew(*lease_);
   } else {

@@ -7,8 +7,6 @@
 namespace convoy {
 namespace {
 
-// A node reports at every second beat, so it has missed one and is late with the next.
-constexpr Duration kReportLifetime = 5 * control::kBeatInterval;
 constexpr std::uint32_t kMostShards = 1000;
 constexpr std::uint32_t kShardBits = 64;
 
@@ -20,7 +18,7 @@ void Health::hear(Time now, const NodeName& name, Condition condition) {
 
 const Condition* Health::condition_of(Time now, const Roster::Entry& node) const {
   const auto heard = heard_.find(node.info.name);
-  const bool recent = heard != heard_.end() && now - heard->second.when <= kReportLifetime;
+  const bool recent = heard != heard_.end() && now - heard->second.when <= control::kReportLifetime;
   return node.alive && recent ? &heard->second.condition : nullptr;
 }
 

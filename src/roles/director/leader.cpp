@@ -6,12 +6,12 @@
 
 #include "base/core/invariant.h"
 #include "protocol/routing/control_link.h"
+#include "roles/director/rounds.h"
 
 namespace convoy {
 namespace {
 
 constexpr Duration kListeningTime = 1s;
-constexpr Duration kRoundInterval = 1s;
 
 Bytes serialise(const control::ToMember& message) {
   return make_bytes(message.SerializeAsString());
@@ -212,7 +212,7 @@ void Leader::take_over(Time now) {
   publish(roster_.changes_to(router_.map()));
   taken_over_ = true;
   // By then every edge that has found this director has reported.
-  next_round_ = now + kRoundInterval;
+  next_round_ = now + kDirectorRound;
   for (auto& [link, peer] : peers_) {
     if (!peer.name.empty()) answer(now, link, peer);
   }
@@ -238,7 +238,7 @@ void Leader::tick(Time now) {
   publish(membership);
 
   if (now < next_round_) return;
-  next_round_ = now + kRoundInterval;
+  next_round_ = now + kDirectorRound;
   std::erase_if(peers_, [&](const auto& entry) {
     const bool mute =
         entry.second.name.empty() && now - entry.second.opened > control::kLongestWait;

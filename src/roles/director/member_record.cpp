@@ -1,13 +1,10 @@
 #include "roles/director/member_record.h"
 
 #include "protocol/routing/control_link.h"
+#include "roles/director/rounds.h"
 
 namespace convoy {
 namespace {
-
-constexpr Duration kCallInterval = 1s;
-// It is read back this often, because etcd may have returned with old data or none.
-constexpr Duration kCheckInterval = 10s;
 
 control::Map parse(const std::string& stored) {
   control::Map message;
@@ -62,10 +59,10 @@ void MemberRecord::poll(Time now, Roster& roster) {
     merged_ = true;
   }
   if (busy_ || now < next_call_) return;
-  next_call_ = now + kCallInterval;
+  next_call_ = now + kDirectorRound;
 
   if (!stored_ || now >= next_check_) {
-    next_check_ = now + kCheckInterval;
+    next_check_ = now + kReadBackEvery;
     busy_ = true;
     etcd_.get(kKey, [this](std::optional<std::string> value) {
       busy_ = false;

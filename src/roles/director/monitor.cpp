@@ -2,13 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "protocol/routing/control_link.h"
+
 namespace convoy {
 namespace {
 
 constexpr std::size_t kMoments = 900;
 constexpr std::size_t kMaxWatchedLectures = 4;
 constexpr Duration kWatchTime = 10s;
-constexpr Duration kSightingLifetime = 3s;
 
 struct Advice {
   std::uint64_t Indicators::*refused;
@@ -49,8 +50,9 @@ void Monitor::record_moment(Duration clock, const std::vector<const LoadReport*>
   moments_.push_back(moment);
   if (moments_.size() > kMoments) moments_.pop_front();
   std::erase_if(watched_, [&](const auto& entry) { return clock - entry.second > kWatchTime; });
-  std::erase_if(sightings_,
-                [&](const auto& entry) { return clock - entry.second.clock > kSightingLifetime; });
+  std::erase_if(sightings_, [&](const auto& entry) {
+    return clock - entry.second.clock > control::kReportLifetime;
+  });
 }
 
 std::vector<std::string> Monitor::shortages() const {

@@ -3,20 +3,16 @@
 #include <utility>
 
 #include "protocol/routing/control_link.h"
+#include "roles/director/rounds.h"
 
 namespace convoy {
-namespace {
-
-constexpr Duration kRoundInterval = 1s;
-
-}  // namespace
 
 std::size_t RivalWatch::poll(Time now, bool watching) {
   if (!watching || now >= next_round_) {
     for (const LinkId link : std::exchange(calls_, {})) network_.close(link);
   }
   if (watching && now >= next_round_) {
-    next_round_ = now + kRoundInterval;
+    next_round_ = now + kDirectorRound;
     for (const Address& address : directors_) calls_.push_back(network_.dial_node(address, *this));
   }
   return std::exchange(most_members_, 0);

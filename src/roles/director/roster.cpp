@@ -16,7 +16,6 @@ namespace convoy {
 namespace {
 
 constexpr Duration kTimeToRedial = 500ms;
-constexpr Duration kTimeToFindDirector = 4s;
 // When most nodes fall silent together, the fault is more likely the director's own.
 constexpr Duration kSuspectAfter = 1s;
 constexpr Duration kCutOffPatience = 15s;
@@ -105,7 +104,7 @@ void Roster::expect(Time now, const NodeInfo& node) {
   entry.info = node;
   entry.alive = true;
   entry.last_heard = now;
-  entry.deadline = now + kTimeToFindDirector;
+  entry.deadline = now + control::kTimeToFindDirector;
 }
 
 void Roster::recall(Time now, const NodeInfo& node, std::uint64_t order_version, bool left) {
@@ -144,7 +143,7 @@ LinkId Roster::join(Time now, const NodeInfo& node, LinkId link, std::optional<b
                     std::uint64_t order_version, std::uint64_t process) {
   Entry& entry = entries_[node.name];
   if (std::exchange(entry.lost_with_most, false) && entry.process == process) {
-    entry.others_due = now + kTimeToFindDirector;
+    entry.others_due = now + control::kTimeToFindDirector;
   }
   if (!entry.alive)
     spdlog::info("{} {} is up at {}", role_name(node.role), node.name, node.address);
@@ -396,13 +395,13 @@ std::vector<LinkId> Roster::expire(Time now) {
   if (is_cut_off(now)) {
     cut_off_since_ = std::min(cut_off_since_, now);
     // Once the way is open again, the nodes get as long to come back as under a new director.
-    if (now < cut_off_since_ + kCutOffPatience) hold_until_ = now + kTimeToFindDirector;
+    if (now < cut_off_since_ + kCutOffPatience) hold_until_ = now + control::kTimeToFindDirector;
   } else {
     cut_off_since_ = kNever;
   }
   // Students may still reach the other zones, and can be saved only there. So routes must name
   // them.
-  if (is_severed(now)) hold_until_ = now + kTimeToFindDirector;
+  if (is_severed(now)) hold_until_ = now + control::kTimeToFindDirector;
   // Silence during the director's own stall proves nothing.
   if (now - std::exchange(last_check_, now) > kSuspectAfter) {
     hold_until_ = std::max(hold_until_, now + control::kSilenceLimit);

@@ -5,11 +5,11 @@
 #include <deque>
 
 #include "roles/store/pull.h"
+#include "roles/store/retry.h"
 
 namespace convoy::store {
 namespace {
 
-constexpr Duration kRetryPause = 100ms;
 constexpr std::size_t kMaxStepsUnderWay = 4096;
 
 // From the start of the range, as far as it lies in one shard.

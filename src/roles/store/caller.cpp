@@ -6,12 +6,12 @@
 
 #include "protocol/positions/clock_epoch.h"
 #include "roles/store/relay.h"
+#include "roles/store/retry.h"
 #include "roles/store/store.pb.h"
 
 namespace convoy::store {
 namespace {
 
-constexpr Duration kRedialPause = 50ms;
 constexpr Duration kSharePause = 100ms;
 constexpr Duration kScoutPause = 100ms;
 // In an outage of the store every edge tries this often, and the relays pay for the handshakes.
@@ -276,7 +276,7 @@ void Caller::on_close(Time now, LinkId link) {
   line.relay.clear();
   line.link = 0;
   line.tried = true;
-  line.next_dial = now + kRedialPause;
+  line.next_dial = now + kRetryPause;
   for (const auto& [id, done] : std::exchange(line.waiting, {})) done(now, nullptr);
 }
 

@@ -6,11 +6,11 @@
 #include <deque>
 
 #include "roles/store/planted_bugs.h"
+#include "roles/store/retry.h"
 
 namespace convoy::store {
 namespace {
 
-constexpr Duration kRetryPause = 50ms;
 constexpr Duration kFollowPeriod = 1s;
 // In pages of a comparison: 64 MiB, or a minute of 90,000 viewers' saves.
 constexpr std::size_t kMaxGatheredPages = 256;

@@ -10,7 +10,6 @@ namespace convoy::store {
 namespace {
 
 constexpr Duration kLookAgainAfter = 20ms;
-constexpr Duration kCopyEvery = promise::kSaveInterval;
 
 }  // namespace
 
@@ -53,7 +52,7 @@ WallTime IssuerStore::clock(Time now, const PositionKey& key) const {
 Time IssuerStore::poll(Time now) {
   if (knows_first()) {
     if (now >= next_copy_) {
-      next_copy_ = now + kCopyEvery;
+      next_copy_ = now + promise::kSaveInterval;
       copy_first_issuer(now, client_, first_);
     }
     return next_copy_;

@@ -1,14 +1,10 @@
 #include "roles/store/pull.h"
 
 #include "roles/store/digests.h"
+#include "roles/store/retry.h"
 #include "roles/store/store.pb.h"
 
 namespace convoy::store {
-namespace {
-
-constexpr Duration kRetryPause = 50ms;
-
-}  // namespace
 
 bool is_page(const pb::Reply& reply, const std::string& from) {
   const auto entries = unpack_entries(reply.entries());

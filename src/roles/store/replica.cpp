@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core/complaints.h"
 #include "base/core/invariant.h"
 #include "roles/store/planted_bugs.h"
 

@@ -41,7 +41,6 @@ class Replica final : public LinkHandler, public Actor {
 
  private:
   static constexpr Duration kSeekPeriod = 100ms;
-  static constexpr Duration kComplaintPeriod = 10s;
 
   // A request that awaits its answer, with the circumstances of its arrival.
   struct Ticket {

@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "base/core/complaints.h"
 #include "roles/store/layout_plans.h"
 #include "roles/store/replica.h"
 #include "roles/store/zone_spread.h"

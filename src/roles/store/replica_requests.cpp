@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "base/core/complaints.h"
 #include "base/core/invariant.h"
 #include "roles/store/digests.h"
 #include "roles/store/planted_bugs.h"

@@ -3,7 +3,6 @@
 namespace convoy::load {
 namespace {
 
-constexpr Duration kInterval = 10ms;
 constexpr std::size_t kMostUnread = 1000;
 
 }  // namespace
@@ -20,7 +19,7 @@ Time ReadProbe::poll(Time now) {
     sent_.push_back(net::EventLoop::now());
     loop_.send(link_, Encoding::kBinary, make_bytes("?"));
   }
-  return next_ = now + kInterval;
+  return next_ = now + kProbeInterval;
 }
 
 void ReadProbe::on_message(Time now, LinkId /*link*/, Encoding /*encoding*/,

@@ -6,6 +6,9 @@
 
 namespace convoy::load {
 
+// The load generator samples its own lag this often, at its timers and at its sockets.
+inline constexpr Duration kProbeInterval = 10ms;
+
 // Measures how long a loop's sockets wait to be read, by sending itself a message over loopback. A
 // timer cannot show that: a saturated loop serves its timers between batches of a long queue.
 class ReadProbe : public LinkHandler, public Actor {

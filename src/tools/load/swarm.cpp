@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/core/prefetch.h"
+#include "tools/load/read_probe.h"
 #include "tools/load/recorder.h"
 #include "tools/player/player.h"
 
@@ -14,7 +15,6 @@ namespace {
 constexpr int kRowsPerPoll = 32;
 constexpr std::size_t kAlarmsPerPoll = 1024;
 constexpr std::size_t kFetchedTogether = 16;
-constexpr Duration kProbeInterval = 10ms;
 // Long enough for the checker to find a last save overdue.
 constexpr Duration kLastSaves = check::kSaveInterval + 1s;
 

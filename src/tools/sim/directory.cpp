@@ -3,13 +3,10 @@
 #include <fmt/format.h>
 
 #include "protocol/routing/control_link.h"
+#include "roles/director/rounds.h"
 
 namespace convoy::sim {
 namespace {
-
-// A report waits up to a second for the director, and a change as long for the next route or page.
-// This is half way from the mean of the two to their worst.
-constexpr Duration kNewsTakes = 1500ms;
 
 ClusterMap map_of(std::uint32_t edges, std::uint32_t capacity, std::uint32_t zones) {
   ClusterMap map;
@@ -122,7 +119,9 @@ void Directory::decide(Time now) {
 void Directory::publish(Time now, MapDelta delta) {
   if (delta.empty()) return;
   decided_.apply(delta);
-  news_.emplace_back(now + kNewsTakes, std::move(delta));
+  // A report waits up to a round for the director, and a change as long for the next route or page.
+  // This is half way from the mean of the two to their worst.
+  news_.emplace_back(now + kDirectorRound * 3 / 2, std::move(delta));
 }
 
 void Directory::spread_news(Time now) {

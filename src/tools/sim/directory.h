@@ -15,8 +15,6 @@ using EdgeIndex = std::uint32_t;
 // The director, and the map as edges and players know it: a second and a half behind the reports.
 class Directory {
  public:
-  static constexpr Duration kDecideEvery = 1s;
-
   // The edges take the `rooms` in turn, as if they had measured them.
   Directory(std::uint32_t edges, std::uint32_t edge_capacity, std::vector<std::uint32_t> rooms,
             std::uint32_t zones);

@@ -1,3 +1,4 @@
+#include "roles/director/rounds.h"
 #include "roles/edge/edge_rules.h"
 #include "tools/sim/edges.h"
 
@@ -83,7 +84,7 @@ void Edges::offer(Time now, EdgeIndex edge, const StreamSample& sample) {
 }
 
 void Edges::report(Time now) {
-  next_report_ = now + Directory::kDecideEvery;
+  next_report_ = now + kDirectorRound;
   for (std::vector<StreamSample>& samples : samples_) samples.clear();
   for (const Stream& stream : streams_) {
     if (stream.group != nullptr) samples_[stream.group->edge].push_back(sample_of(now, stream));
@@ -99,7 +100,7 @@ void Edges::report(Time now) {
   }
   fill.mean /= live;
   directory_.decide(now);
-  count_crossings(Directory::kDecideEvery);
+  count_crossings(kDirectorRound);
 }
 
 void Edges::lose_edge(Time now) {
