@@ -127,6 +127,7 @@ void StreamServer::obey(Time now, Edges::value_type& from) {
 }
 
 void StreamServer::on_close(Time now, LinkId link) {
+  drop_edges_after_stall(now);
   if (const auto found = edges_.find(link); found != edges_.end()) drop_edge(now, found);
 }
 
@@ -273,17 +274,17 @@ void StreamServer::drop_edges_after_stall(Time now) {
   if (asleep_ || now - next_tick_ <= kEdgeSilence) return;
   spdlog::warn("this process stalled for {:.1f} s: dropping {} streams",
                to_seconds(now - next_tick_), stats_.streams);
-  next_tick_ = now;
+  const Time stalled_at = std::exchange(next_tick_, now);
   for (auto edge = edges_.begin(); edge != edges_.end();)
-    edge = edge->second.asleep ? std::next(edge) : drop_edge(now, edge);
+    edge = edge->second.asleep ? std::next(edge) : drop_edge(now, edge, now - stalled_at);
 }
 
-StreamServer::Edges::iterator StreamServer::drop_edge(Time now, Edges::iterator edge) {
+StreamServer::Edges::iterator StreamServer::drop_edge(Time now, Edges::iterator edge, Duration lost_for) {
   network_.close(edge->first);
   const std::uint64_t used = stats_.used_millislots;
   for (const auto& [id, stream] : edge->second.streams) release(edge->second, stream);
   // Its viewers will ask other edges for these.
-  kept_.keep(now, used - stats_.used_millislots + edge->second.promised_millislots);
+  kept_.keep(now - lost_for, used - stats_.used_millislots + edge->second.promised_millislots);
   wake(now);
   end_rest(now);
   const auto next = edges_.erase(edge);

@@ -120,7 +120,7 @@ class StreamServer : public LinkHandler, public Actor {
   bool can_rest(Time now) const;
   void end_rest(Time now);
   void drop_edges_after_stall(Time now);
-  Edges::iterator drop_edge(Time now, Edges::iterator edge);
+  Edges::iterator drop_edge(Time now, Edges::iterator edge, Duration lost_for = {});
   Shortage tightest() const;
   void review_room(Time now);
   Shortage guard(const EdgeLink& edge) const;

@@ -240,6 +240,17 @@ TEST_F(StreamServerTest, SendsNothingStaleAfterAFreeze) {
   EXPECT_TRUE(closed);
 }
 
+TEST_F(StreamServerTest, KeepsNoSlotsForVictimsWhoLeftEarlyInALongFreeze) {
+  open(60, Demand::kNew);
+  server_host.freeze();
+  world.run_for(12s);
+  server_host.wake();
+  world.run_for(100ms);
+  link = edge_host.dial_node("server", *this);
+  open(60, Demand::kNew);
+  EXPECT_EQ(refused, 0);
+}
+
 TEST_F(StreamServerTest, KeepsAnEdgeThatWaitedOutAShortStall) {
   open(1, Demand::kNew);
   server_host.freeze();
