@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { nominalPeriod } from "../player/core/protocol.js";
-import { LECTURE, STEP_MS } from "./support/network.js";
+import { type Connection, LECTURE, STEP_MS } from "./support/network.js";
 import { Rig } from "./support/rig.js";
 
 const STEPS = 80;
@@ -23,7 +23,10 @@ class Trial {
   private rewindLimit = -1;
   /** As the latest answer to a save said. */
   private noQuorum = false;
+  private lackedQuorumAt = -Infinity;
   private superseded = false;
+  /** The first frames that the viewer lacked as a sound edge let them go. Nothing had failed. */
+  private readonly letGoAt = new Set<number | undefined>();
   /** The index of a painted frame that came in time, and that only a frozen page has delayed. */
   private cameInTime?: { index: number; recoveredAt: number };
 
@@ -71,7 +74,7 @@ class Trial {
       () => setStore(this.pick("no_quorum", undefined)),
       () => this.rig.random() < 0.03 && this.loseToAnotherDevice(),
       () => serving?.interrupt(),
-      () => serving?.detach(this.pick("slow_reader", "no_slot", "edge_stalled"), this.pick(0, 500)),
+      () => serving && this.detach(serving, this.pick("slow_reader", "no_slot", "edge_stalled")),
       () => serving?.offerHandover(edge.name),
       () => serving && (serving.severed = true),
       () => this.freeze(this.pick(2000, 8000, 60_000)),
@@ -102,6 +105,11 @@ class Trial {
     assert.equal(store.frameOf(viewing.id), viewing.position, "the place was not saved");
   }
 
+  private detach(connection: Connection, reason: string): void {
+    if (reason !== "edge_stalled") this.letGoAt.add(connection.next);
+    connection.detach(reason, this.pick(0, 500));
+  }
+
   private freeze(duration: number): void {
     const { painted, arrivedAt, recoveredAt, viewing } = this.rig;
     const { frame = NaN, at = NaN } = painted.at(-1) ?? {};
@@ -126,6 +134,7 @@ class Trial {
       if (message.type === "unsaved") this.noQuorum = message.reason === "no_quorum";
       if (this.noQuorum) this.rewindLimit = Math.max(this.rewindLimit, this.acknowledged.position);
     }
+    if (this.noQuorum) this.lackedQuorumAt = this.rig.now();
   }
 
   private judge(index: number): void {
@@ -139,6 +148,7 @@ class Trial {
         index === this.cameInTime?.index &&
         this.rig.recoveredAt.get(frame) === this.cameInTime.recoveredAt;
       if (!stalled || !ranDry || inTime || this.superseded) return;
+      if (this.letGoAt.delete(frame) && this.lackedQuorumAt > last.at) return;
       return assert(frame <= this.acknowledged.position, `frame ${frame} was not acknowledged`);
     }
     if (this.targets.has(frame)) return;

@@ -42,7 +42,7 @@ template <>
 inline constexpr auto kNames<EdgeMessage> = std::to_array<std::string_view>(
     {"admitted", "refused", "ended", "saved", "unsaved", "ticket", "source", "interrupted",
      "rewound", "detached", "handover", "route", "beat", "error", "pass", "tune", "company",
-     "ask_again"});
+     "ask_again", "overloaded"});
 static_assert(kNames<PlayerMessage>.size() == std::variant_size_v<PlayerMessage>);
 static_assert(kNames<EdgeMessage>.size() == std::variant_size_v<EdgeMessage>);
 
@@ -129,6 +129,7 @@ void fields(auto& io, Is<StandBy> auto& standby) { io.required("lecture", standb
 void fields(auto& io, Is<Halt> auto& halt) { io.optional("before", halt.before); }
 void fields(auto& /*io*/, Is<Beat> auto& /*beat*/) {}
 void fields(auto& /*io*/, Is<AskAgain> auto& /*call*/) {}
+void fields(auto& /*io*/, Is<Overloaded> auto& /*overloaded*/) {}
 void fields(auto& /*io*/, Is<Ended> auto& /*ended*/) {}
 
 void fields(auto& io, Is<Admitted> auto& admitted) {

@@ -257,6 +257,9 @@ struct Detached {
   Cause cause = Cause::kNone;
 };
 
+// The edge's processor or link has fallen behind. Its silences around now are no failure.
+struct Overloaded {};
+
 struct Handover {
   Address edge;
   StreamId stream = 0;
@@ -310,7 +313,7 @@ struct Error {
 
 using EdgeMessage =
     std::variant<Admitted, Refused, Ended, Saved, Unsaved, Ticket, Source, Interrupted, Rewound,
-                 Detached, Handover, Route, Beat, Error, Pass, Tune, Company, AskAgain>;
+                 Detached, Handover, Route, Beat, Error, Pass, Tune, Company, AskAgain, Overloaded>;
 
 // The one binary message.
 template <typename Payloads>

@@ -48,7 +48,8 @@ Connections::Connections(Network& network, PositionStore& store, const EdgeDirec
       standbys_from_(settings.standbys_from),
       most_connections_(settings.most_connections),
       admission_(network, directory, settings, table_, stats_),
-      shedding_(network, directory, viewers_, admission_, table_, plays_, handovers_, random_) {}
+      shedding_(network, directory, viewers_, admission_, table_, plays_, handovers_, sender_,
+                random_) {}
 
 EdgeStats Connections::stats() const {
   EdgeStats stats = stats_;

@@ -46,6 +46,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   Viewer* find(LinkId link) override;
   void serve(Time now, Viewer& viewer) override;
   bool backlogged() const override { return admission_.room().backlogged(); }
+  bool overloaded(Time now) const override { return shedding_.overloaded(now); }
 
   void handle(Time now, Viewer& viewer, const wire::Play& play);
   void handle(Time now, Viewer& viewer, const wire::Halt& halt);

@@ -19,6 +19,8 @@ class Saving {
                         wire::Shortage short_of) = 0;
     // As Room has it.
     virtual bool backlogged() const = 0;
+    // As Shedding has it.
+    virtual bool overloaded(Time now) const = 0;
 
    protected:
     ~Listener() = default;

@@ -18,10 +18,13 @@ constexpr Duration kTimeToMove = promise::kRecovery;
 
 Time Shedding::poll(Time now) {
   if (now < next_look_) return next_look_;
-  if (admission_.look(now)) {
+  const Room& room = admission_.room();
+  const bool must_shed = admission_.look(now);
+  if (must_shed || room.backlogged()) overloaded_until_ = now + promise::kRateWindow;
+  if (must_shed) {
+    sender_.tell_all(now, fed_viewers(), wire::Overloaded{});
     if (began_ == kNever) began_ = next_shed_ = now;
     // Those who stay would leave the link little to catch up with. They play its backlog meanwhile.
-    const Room& room = admission_.room();
     if (room.jammed()) table_.postpone_all(now, room.time_for_backlog());
   }
   if (now >= next_shed_) shed(now);
@@ -32,11 +35,16 @@ Time Shedding::poll(Time now) {
   return next_look_ = now + kLookEvery;
 }
 
-std::vector<Viewer*> Shedding::choose_newest() {
+std::vector<Viewer*> Shedding::fed_viewers() {
   std::vector<Viewer*> fed;
   for (auto& [link, viewer] : viewers_) {
     if (viewer.fed()) fed.push_back(&viewer);
   }
+  return fed;
+}
+
+std::vector<Viewer*> Shedding::choose_newest() {
+  std::vector<Viewer*> fed = fed_viewers();
   const auto viewing = [](const Viewer* viewer) {
     return std::pair(viewer->place.since() / 1ms, std::string_view(viewer->grant.student));
   };

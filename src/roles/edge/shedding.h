@@ -14,7 +14,7 @@ class Shedding {
 
   Shedding(const Network& network, const EdgeDirectory& directory, Viewers& viewers,
            Admission& admission, StreamTable& table, Plays& plays, Handovers& handovers,
-           Random& random)
+           Sender& sender, Random& random)
       : network_(network),
         directory_(directory),
         viewers_(viewers),
@@ -22,6 +22,7 @@ class Shedding {
         table_(table),
         plays_(plays),
         handovers_(handovers),
+        sender_(sender),
         random_(random) {}
 
   // On a link that overflows, players dial anew. That must not change who stays and who goes.
@@ -31,9 +32,12 @@ class Shedding {
   void keep(Time now, Viewer& viewer);
   void let_go(Time now, Viewer& viewer);
   Shortage short_of() const { return short_of_; }
+  // It has had a backlog, which may still stall its viewers.
+  bool overloaded(Time now) const { return now < overloaded_until_; }
   Time poll(Time now);
 
  private:
+  std::vector<Viewer*> fed_viewers();
   std::vector<Viewer*> choose_newest();
   void shed(Time now);
   // False if no other edge has room.
@@ -48,6 +52,7 @@ class Shedding {
   StreamTable& table_;
   Plays& plays_;
   Handovers& handovers_;
+  Sender& sender_;
   Random& random_;
   Shortage short_of_ = Shortage::kNone;
   Duration oldest_let_go_{};             // When the cluster had admitted them,
@@ -56,6 +61,7 @@ class Shedding {
   Duration soonest_retry_{};
   Time began_ = kNever;  // The present shedding.
   Time next_shed_ = kNever;
+  Time overloaded_until_ = Time::min();
   Time next_look_;
   Time next_sweep_;
 };

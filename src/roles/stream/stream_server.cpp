@@ -279,7 +279,8 @@ void StreamServer::drop_edges_after_stall(Time now) {
     edge = edge->second.asleep ? std::next(edge) : drop_edge(now, edge, now - stalled_at);
 }
 
-StreamServer::Edges::iterator StreamServer::drop_edge(Time now, Edges::iterator edge, Duration lost_for) {
+StreamServer::Edges::iterator StreamServer::drop_edge(Time now, Edges::iterator edge,
+                                                      Duration lost_for) {
   network_.close(edge->first);
   const std::uint64_t used = stats_.used_millislots;
   for (const auto& [id, stream] : edge->second.streams) release(edge->second, stream);

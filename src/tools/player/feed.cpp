@@ -7,6 +7,8 @@
 namespace convoy::player {
 namespace {
 
+constexpr std::string_view kSilent = "silent";
+
 template <typename... Types>
 bool is_any_of(const wire::EdgeMessage& message) {
   return (std::holds_alternative<Types>(message) || ...);
@@ -102,7 +104,7 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
   if (watch_.doubted() && is_present(link)) {
     // It was frozen, and has only woken to say so.
     if (control && is_any_of<wire::Detached, wire::Interrupted>(*control))
-      return lose_link(now, "silent");
+      return lose_link(now, kSilent);
     end_doubt(now);
   }
   for (const auto& earlier : std::exchange(speaker.unproven, {})) on_control(now, link, earlier);
@@ -123,9 +125,10 @@ bool Feed::awaits_proof(Time now, const EdgeLink& link, const wire::EdgeMessage&
 void Feed::on_close(Time now, LinkId link) {
   if (is_present(link)) return lose_link(now, "closed");
   if (!splicing() || splice_.old_link()->id() != link) return requester_.on_close(link);
-  chooser_.suspect(now, splice_.old_link()->address());
+  const Address old_edge = splice_.old_link()->address();
+  chooser_.suspect(now, old_edge);
   splice_.end();
-  lose_frames(now, Flow::kStray, "handover_failed");
+  lose_frames(now, Flow::kStray, {"handover_failed", old_edge});
 }
 
 void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
@@ -146,6 +149,8 @@ void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
       listener_.on_notice(now, message);
   } else if (is_any_of<wire::AskAgain>(message)) {
     listener_.on_notice(now, message);
+  } else if (is_any_of<wire::Overloaded>(message)) {
+    listener_.on_overloaded(now, find(link)->address());
   } else if (is_present(link)) {
     on_present_edge(now, message);
   } else if (const auto* source = std::get_if<wire::Source>(&message)) {
@@ -177,9 +182,10 @@ void Feed::on_stream_news(Time now, const wire::EdgeMessage& message) {
   } else if (const auto* detached = std::get_if<wire::Detached>(&message)) {
     if (detached->reason != wire::DetachReason::kSlowReader)
       chooser_.suspect(now, link_->address());
-    if (detached->reason == wire::DetachReason::kEdgeStalled) stalled_link_ = link_->id();
-    lose_frames(now, Flow::kStopped, wire::name_of(detached->reason, detached->cause),
-                detached->retry);
+    const bool sound = detached->reason != wire::DetachReason::kEdgeStalled;
+    if (!sound) stalled_link_ = link_->id();
+    const std::string_view cause = wire::name_of(detached->reason, detached->cause);
+    lose_frames(now, Flow::kStopped, {cause, link_->address(), sound, detached->retry});
   } else if (is_any_of<wire::Interrupted, wire::Rewound>(message)) {
     // The stream may go on later than the schedule that an offer was made for.
     requester_.withdraw_handover();
@@ -263,22 +269,23 @@ void Feed::end_frames(Time now, Flow next) {
   if (std::exchange(flow_, next) == Flow::kFlowing) context_.events.on_feed_halted(now);
 }
 
-void Feed::lose_frames(Time now, Flow next, std::string_view cause, Duration retry) {
+void Feed::lose_frames(Time now, Flow next, const Loss& loss) {
   end_splice(now);
   requester_.withdraw_handover();
   if (std::exchange(flow_, next) != Flow::kFlowing) return;
   requester_.forget_full_cluster();  // A victim may use room that was refused to a seek.
-  listener_.on_lost(now, cause, retry);
+  listener_.on_lost(now, loss);
 }
 
 void Feed::lose_link(Time now, std::string_view cause) {
   end_splice(now);
   chooser_.suspect(now, link_->address());
   requester_.on_close(link_->id());
+  const Loss loss{cause, cause == kSilent ? link_->address() : Address()};
   link_.reset();
   watch_.on_link_changed();
   listener_.on_link_changed(now);
-  lose_frames(now, Flow::kStopped, cause);
+  lose_frames(now, Flow::kStopped, loss);
 }
 
 void Feed::doubt_edge(Time now) {
@@ -286,7 +293,7 @@ void Feed::doubt_edge(Time now) {
   chooser_.suspect(now, link_->address());
   link_->send(now, wire::Beat{});  // An edge that has restarted answers with a reset.
   listener_.on_link_changed(now);
-  lose_frames(now, flowing() ? Flow::kSuspended : flow_, "silent");
+  lose_frames(now, flowing() ? Flow::kSuspended : flow_, {kSilent, link_->address()});
 }
 
 void Feed::end_doubt(Time now) {
@@ -366,7 +373,7 @@ void Feed::advance(Time now) {
   if (splicing()) {
     if (splice_.old_link()->overdue_at() <= now) on_close(now, splice_.old_link()->id());
   } else if (link_ && watch_.loss_deadline(*link_) <= now) {
-    lose_link(now, "silent");
+    lose_link(now, kSilent);
   } else if (link_ && doubt_deadline() <= now) {
     doubt_edge(now);
   } else if (link_ && standby_deadline() <= now) {

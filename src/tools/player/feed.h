@@ -13,6 +13,13 @@ namespace convoy::player {
 // ask again is the listener's decision. web/player/core/feed.ts has the same states and parts.
 class Feed {
  public:
+  struct Loss {
+    std::string_view cause;
+    Address edge;         // Empty if it has surely failed.
+    bool let_go = false;  // By an edge that is sound.
+    Duration retry{};
+  };
+
   // These may call the feed.
   class Listener {
    public:
@@ -21,7 +28,8 @@ class Feed {
     virtual void on_refused(Time now, const Requester::Refusal& refusal) = 0;
     virtual void on_frames(Time now, const wire::Frames& frames) = 0;
     // The frames have stopped, and will not go on without a request.
-    virtual void on_lost(Time now, std::string_view cause, Duration retry) = 0;
+    virtual void on_lost(Time now, const Loss& loss) = 0;
+    virtual void on_overloaded(Time now, const Address& edge) = 0;
     // The edge was only slow, and its frames can go on where they stopped. True if they should.
     virtual bool on_revived(Time now) = 0;
     // `saved`, `unsaved`, `ticket`, `ask_again`, `interrupted` and `rewound`.
@@ -109,7 +117,7 @@ class Feed {
   // The viewer, or an answer, has ended them.
   void end_frames(Time now, Flow next);
   // They have stopped unasked.
-  void lose_frames(Time now, Flow next, std::string_view cause, Duration retry = {});
+  void lose_frames(Time now, Flow next, const Loss& loss);
   void lose_link(Time now, std::string_view cause);
   void doubt_edge(Time now);
   void end_doubt(Time now);

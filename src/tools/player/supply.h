@@ -1,6 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
+
+#include "base/core/network.h"
 
 namespace convoy::player {
 
@@ -16,14 +20,32 @@ class Supply {
   // The feed needs a `recover`.
   bool lost() const { return state_ == kLost || state_ == kGoneBack; }
   bool victim() const { return interrupted() || lost(); }
+  // An edge has said that the latest stall is no failure.
+  bool explained() const { return explained_until_.has_value(); }
 
   void reset() { state_ = kSteady; }
   void begin_patience() { state_ = kPatient; }
   void end_patience() {
     if (patient()) state_ = interrupted() ? kInterrupted : kSteady;
   }
-  void interrupt() { state_ = patient() ? kPatientVictim : kInterrupted; }
-  void lose() { state_ = kLost; }
+  void interrupt() {
+    suspect({});
+    state_ = patient() ? kPatientVictim : kInterrupted;
+  }
+  // `edge` may yet explain it, and is empty if a failure is certain.
+  void lose(const Address& edge) {
+    if (edge.empty() || (!interrupted() && edge != witness_)) suspect(edge);
+    state_ = kLost;
+  }
+  // It covers the present stall, and any that begins by `until`. No edge can speak for another.
+  void explain(const Address& edge, Time until) {
+    if (interrupted() && edge != witness_) return;
+    witness_ = edge;
+    explained_until_ = std::max(explained_until_.value_or(until), until);
+  }
+  void on_shown(Time now) {
+    if (!interrupted() && explained_until_ < now) explained_until_.reset();
+  }
   void go_back() { state_ = interrupted() ? kLost : kGoneBack; }
   // An edge feeds the viewing again.
   void regain() {
@@ -42,7 +64,14 @@ class Supply {
     kGoneBack,       // It has left its stream, as the store has no quorum.
   };
 
+  void suspect(const Address& edge) {
+    witness_ = edge;
+    explained_until_.reset();
+  }
+
   State state_ = kSteady;
+  std::optional<Time> explained_until_;
+  Address witness_;  // The edge that has explained the stall, or alone can.
 };
 
 }  // namespace convoy::player

@@ -394,7 +394,7 @@ void Viewing::on_refused(Time now, const Requester::Refusal& refusal) {
 
 bool Viewing::stalled_unsaved() const {
   return has_shown() && screen_.running() && screen_.position() >= buffer_.end() &&
-         !saver_.superseded() && saver_.secured() < screen_.position();
+         !goes_on_unsaved() && saver_.secured() < screen_.position();
 }
 
 void Viewing::on_frames(Time now, const wire::Frames& frames) {
@@ -442,7 +442,8 @@ bool Viewing::on_revived(Time now) {
   return true;
 }
 
-void Viewing::on_lost(Time now, std::string_view cause, Duration retry) {
+void Viewing::on_lost(Time now, const Feed::Loss& loss) {
+  const auto& [cause, edge, let_go, retry] = loss;
   context_.events.on_feed_lost(now, cause);
   held_until_ = 0;
   if (feed_.reception().owed_first_frame()) {
@@ -455,12 +456,13 @@ void Viewing::on_lost(Time now, std::string_view cause, Duration retry) {
       paused() ||
       screen_.position() + frames_in(kLeastVideoWithNoStream + timing::kStandingReach, speed_) <
           buffer_.end();
+  if (let_go && !supply_.interrupted()) supply_.explain(edge, now);
   if (supply_.patient() && can_wait) {
     supply_.reset();
     context_.events.on_feed_halted(now);
     if (screen_.running()) save(now, screen_.position());
   } else {
-    supply_.lose();
+    supply_.lose(edge);
   }
   back_off(now, retry);
 }
@@ -478,8 +480,8 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
   } else if (const auto* unsaved = std::get_if<wire::Unsaved>(&message)) {
     saver_.on_unsaved(now, *unsaved);
     // A recovery that is still to be admitted would wait as long again for the same answer.
-    if ((gated() || (supply_.lost() && !jump_ && stalled_unsaved())) && saver_.lacks_quorum())
-      go_back_alone(now);
+    const bool waits = gated() || (supply_.lost() && !jump_ && stalled_unsaved());
+    if (waits && saver_.lacks_quorum() && !supply_.explained()) go_back_alone(now);
   } else if (const auto* ticket = std::get_if<wire::Ticket>(&message)) {
     saver_.on_ticket(now, *ticket);
   } else if (std::holds_alternative<wire::AskAgain>(message)) {
@@ -487,9 +489,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     ask_at_ = std::min(ask_at_, now);
     if (jump_ && jump_->refused()) jump_->due = now;
   } else if (const auto* rewound = std::get_if<wire::Rewound>(&message)) {
-    // The edge may not know of an acknowledgement that came from another.
-    const bool far_enough = rewound->frame <= saver_.acknowledged().value_or(0);
-    far_enough ? rewind(now, rewound->frame) : go_back_alone(now);
+    on_rewound(now, rewound->frame);
   } else {
     context_.events.on_feed_lost(now, "interrupted");
     const Frame missing = std::get<wire::Interrupted>(message).frame;
@@ -512,6 +512,16 @@ void Viewing::start_again(Time now, Time when) {
   jump_ = {screen_.position(), speed_, Need::kOwed, Stage::kRefused, when};
   if (when <= now) return ask_jump(now, *jump_);
   context_.events.on_refused(now, kUnreachable, when - now);
+}
+
+void Viewing::on_rewound(Time now, Frame frame) {
+  if (supply_.explained()) {
+    // The edge takes any recovery for a victim's. The next one brings no save, and goes on.
+    feed_.abandon_frames(now);
+    return supply_.go_back();
+  }
+  // The edge may not know of an acknowledgement that came from another.
+  frame <= saver_.acknowledged().value_or(0) ? rewind(now, frame) : go_back_alone(now);
 }
 
 void Viewing::go_back_alone(Time now) {
@@ -538,6 +548,7 @@ void Viewing::advance(Time now) {
   const Time due = screen_.next_due();
   const Frame first = screen_.position();
   if (!screen_.advance(now, buffer_, context_.events)) return;
+  supply_.on_shown(now);
   log_.on_shown(due, screen_.last_shown(), first, screen_.position());
   if (screen_.position() >= feed_.lecture_frames()) {
     context_.events.on_ended(screen_.last_shown());
@@ -550,7 +561,7 @@ void Viewing::advance(Time now) {
 }
 
 Time Viewing::settle(Time now) {
-  if (gated() && (saver_.superseded() || saver_.secured() >= screen_.position())) {
+  if (gated() && (goes_on_unsaved() || saver_.secured() >= screen_.position())) {
     run_ = Run::kUnderWay;
     if (!holds_screen()) screen_.run(now, speed_);
   }
@@ -619,7 +630,7 @@ void Viewing::recover(Time now) {
   save(now, standing_place());
   saver_.fall_out_of_step();
   // A place that is acknowledged already must not wait for a store that may have no quorum.
-  if (!saver_.superseded() && saver_.unsettled() &&
+  if (!goes_on_unsaved() && saver_.unsettled() &&
       saver_.unsettled() != saver_.acknowledged().value_or(0)) {
     play.save = saver_.take(now);
   }

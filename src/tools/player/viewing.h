@@ -53,7 +53,10 @@ class Viewing : private Feed::Listener {
   void on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) override;
   void on_refused(Time now, const Requester::Refusal& refusal) override;
   void on_frames(Time now, const wire::Frames& frames) override;
-  void on_lost(Time now, std::string_view cause, Duration retry) override;
+  void on_lost(Time now, const Feed::Loss& loss) override;
+  void on_overloaded(Time now, const Address& edge) override {
+    supply_.explain(edge, now + timing::kQuietSpell);
+  }
   bool on_revived(Time now) override;
   void on_notice(Time now, const wire::EdgeMessage& message) override;
   void on_link_changed(Time now) override { saver_.on_link_changed(now); }
@@ -74,6 +77,10 @@ class Viewing : private Feed::Listener {
   // A victim's first missing frame, if the screen is about to reach it.
   std::optional<Frame> stall_ahead() const;
   Frame standing_place() const { return stall_ahead().value_or(screen_.position()); }
+  // It has no position to keep, or could keep one only by going back although nothing has failed.
+  bool goes_on_unsaved() const {
+    return saver_.superseded() || (saver_.lacks_quorum() && supply_.explained());
+  }
   bool stalled_unsaved() const;
   BufferState buffer_state(Frame screen, SpeedPercent speed) const;
 
@@ -97,6 +104,7 @@ class Viewing : private Feed::Listener {
   void halt(Time now);
   void run_screen(Time now);
   void start_again(Time now, Time when);
+  void on_rewound(Time now, Frame frame);
   void go_back_alone(Time now);
   void rewind(Time now, Frame frame);
   void save(Time now, Frame position);

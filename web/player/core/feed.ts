@@ -20,6 +20,14 @@ export type Notice = Message<
   "saved" | "unsaved" | "ticket" | "ask_again" | "interrupted" | "rewound"
 >;
 
+export interface Loss {
+  /** Absent if it has surely failed. */
+  edge?: string;
+  /** By an edge that is sound. */
+  letGo?: boolean;
+  retry?: number;
+}
+
 /** These may call the feed. */
 export interface FeedListener {
   /** The fields that every `play` of this viewing has. */
@@ -33,7 +41,8 @@ export interface FeedListener {
   /** A lead-in comes whole, with the frames that it leads to. */
   onFrames(frames: Frames, leadIn?: Frames): void;
   /** The frames have stopped, and will not go on without a request. */
-  onLost(retry: number): void;
+  onLost(loss: Loss): void;
+  onOverloaded(edge: string): void;
   /** The edge was only slow. The frames go on where they stopped, and no request is needed. */
   onRevived(): void;
   onNotice(notice: Notice): void;
@@ -165,7 +174,7 @@ export class Feed implements LinkEvents {
     if (splice.oldLink) {
       if (splice.oldLink.silence.exceeds(splice.oldLink.overdueAfter)) this.onClose(splice.oldLink);
     } else if (link && watch.isLost(link)) {
-      this.loseLink();
+      this.loseLink({ edge: link.edge });
     } else if (link && this.owed && watch.isOverdue(link)) {
       this.doubtEdge(link);
     } else if (link && watch.takeStandbyTurn(link, this.flowing, this.listener.wouldStall)) {
@@ -215,7 +224,8 @@ export class Feed implements LinkEvents {
     if (link === this.link) this.watch.onHeard();
     if (link === this.link && this.watch.doubted) {
       // It was frozen, and has only woken to say so.
-      if (message.type === "detached" || message.type === "interrupted") return this.loseLink();
+      if (message.type === "detached" || message.type === "interrupted")
+        return this.loseLink({ edge: link.edge });
       this.endDoubt(link);
     }
     switch (message.type) {
@@ -235,6 +245,8 @@ export class Feed implements LinkEvents {
         return this.listener.onNotice(message);
       case "ask_again":
         return this.listener.onNotice(message);
+      case "overloaded":
+        return this.listener.onOverloaded(link.edge);
       case "pass":
         return link === this.link ? this.onPass(message) : undefined;
       case "company":
@@ -258,7 +270,7 @@ export class Feed implements LinkEvents {
     if (link === this.link) return this.loseLink();
     if (link !== this.splice.oldLink) return this.requester.onClose(link);
     this.routes.suspect(link.edge);
-    this.loseFrames("stray");
+    this.loseFrames("stray", { edge: link.edge });
   }
 
   private get trustedLink(): Link | undefined {
@@ -330,8 +342,9 @@ export class Feed implements LinkEvents {
     if (news.type === "detached") {
       this.unreadable = news.short_of === "media";
       if (news.reason !== "slow_reader" && !this.unreadable) this.routes.suspect(link.edge);
-      if (news.reason === "edge_stalled") this.stalledLink = link;
-      return this.loseFrames("stopped", news.retry_ms);
+      const letGo = news.reason !== "edge_stalled";
+      if (!letGo) this.stalledLink = link;
+      return this.loseFrames("stopped", { edge: link.edge, letGo, retry: news.retry_ms });
     }
     // The stream may go on later than the schedule that an offer was made for.
     this.requester.withdrawUnawaited();
@@ -372,24 +385,24 @@ export class Feed implements LinkEvents {
   }
 
   /** They have stopped unasked. */
-  private loseFrames(next: Flow, retry = 0): void {
+  private loseFrames(next: Flow, loss: Loss): void {
     const { flowing } = this;
     this.requester.withdrawUnawaited();
     this.endFrames(next);
     if (!flowing) return;
     // A victim may use room that was refused to a seek.
     this.requester.forgetFullCluster();
-    this.listener.onLost(retry);
+    this.listener.onLost(loss);
   }
 
-  private loseLink(): void {
+  private loseLink(loss: Loss = {}): void {
     const link = this.replaceLink(undefined);
     if (!link) return;
     link.close();
     this.routes.suspect(link.edge);
     this.requester.onClose(link);
     this.listener.onLinkChanged();
-    this.loseFrames("stopped");
+    this.loseFrames("stopped", loss);
   }
 
   private doubtEdge(link: Link): void {
@@ -398,7 +411,7 @@ export class Feed implements LinkEvents {
     // An edge that has restarted answers with a reset.
     link.send({ type: "beat" });
     this.listener.onLinkChanged();
-    this.loseFrames(this.flowing ? "suspended" : this.flow);
+    this.loseFrames(this.flowing ? "suspended" : this.flow, { edge: link.edge });
   }
 
   private endDoubt(link: Link): void {

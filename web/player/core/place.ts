@@ -1,6 +1,7 @@
 import type { Path } from "./path.js";
 import { Playhead, SLEEP_MS } from "./playhead.js";
 import type { Saver } from "./saver.js";
+import type { Supply } from "./supply.js";
 
 /** What is wrong with the viewer's place, for as long as it is. */
 export type PlaceTrouble = { kind: "rewound"; from: number } | { kind: "unsaved" | "erased" };
@@ -36,6 +37,7 @@ export class Place {
 
   constructor(
     private readonly saver: Saver,
+    private readonly supply: Supply,
     path: Path,
   ) {
     this.playhead = new Playhead(path);
@@ -45,8 +47,13 @@ export class Place {
     return this.run === "gated";
   }
 
+  /** It could be kept only by going back, although nothing has failed. */
+  get waived(): boolean {
+    return this.saver.lacksQuorum && this.supply.explained;
+  }
+
   get settled(): boolean {
-    return this.saver.superseded || this.saver.secured >= this.playhead.position;
+    return this.saver.superseded || this.waived || this.saver.secured >= this.playhead.position;
   }
 
   get awaitsDecoder(): boolean {

@@ -173,6 +173,7 @@ export type EdgeMessage =
   | ({ type: "route" } & Route)
   | { type: "source"; server: string }
   | { type: "ask_again" }
+  | { type: "overloaded" }
   | { type: "ended" }
   | { type: "beat" };
 

@@ -9,6 +9,9 @@ type State =
 /** What a viewing waits for from the cluster. src/tools/player/supply.h has the same states. */
 export class Supply {
   private state: State = "steady";
+  private explainedUntil?: number;
+  /** The edge that has explained the stall, or alone can. */
+  private witness?: string;
 
   /** The edge may be holding the first frame back. */
   get patient(): boolean {
@@ -29,6 +32,11 @@ export class Supply {
     return this.interrupted || this.lost;
   }
 
+  /** An edge has said that the latest stall is no failure. */
+  get explained(): boolean {
+    return this.explainedUntil !== undefined;
+  }
+
   reset(): void {
     this.state = "steady";
   }
@@ -42,6 +50,7 @@ export class Supply {
   }
 
   interrupt(): void {
+    this.suspect(undefined);
     this.state = this.patient ? "patient victim" : "interrupted";
   }
 
@@ -50,8 +59,21 @@ export class Supply {
     this.state = this.patient ? "patient" : "steady";
   }
 
-  lose(): void {
+  /** `edge` may yet explain it, and is absent if a failure is certain. */
+  lose(edge: string | undefined): void {
+    if (edge === undefined || (!this.interrupted && edge !== this.witness)) this.suspect(edge);
     this.state = "lost";
+  }
+
+  /** It covers the present stall, and any that begins by `until`. No edge can speak for another. */
+  explain(edge: string, until: number): void {
+    if (this.interrupted && edge !== this.witness) return;
+    this.witness = edge;
+    this.explainedUntil = Math.max(this.explainedUntil ?? until, until);
+  }
+
+  onShown(now: number): void {
+    if (!this.interrupted && now > (this.explainedUntil ?? now)) this.explainedUntil = undefined;
   }
 
   goBack(): void {
@@ -66,5 +88,10 @@ export class Supply {
   /** `held` frames were at the edge before its stream server failed. */
   onFrames(held: boolean): void {
     this.state = held ? "interrupted" : "steady";
+  }
+
+  private suspect(edge: string | undefined): void {
+    this.witness = edge;
+    this.explainedUntil = undefined;
   }
 }

@@ -1,5 +1,5 @@
 import type { Environment } from "./environment.js";
-import { Feed, type FeedListener, type Notice } from "./feed.js";
+import { Feed, type FeedListener, type Loss, type Notice } from "./feed.js";
 import { type BufferLimits, FrameBuffer } from "./frame-buffer.js";
 import { books, isRefused, type Jump, type Move, type Wish } from "./jump.js";
 import { Ladder, type Rendition } from "./ladder.js";
@@ -34,6 +34,7 @@ import {
   LAST_SAVE_MS,
   LEAST_VIDEO_IN_AN_OUTAGE_MS,
   PROVEN_SERVICE_MS,
+  QUIET_SPELL_MS,
   RECOVERY_MS,
   REQUEST_GAP_MS,
   SAVE_INTERVAL_MS,
@@ -126,7 +127,7 @@ export class Viewing implements FeedListener {
     this.feed = new Feed(environment, routes, lecture.frames, this);
     this.saver = new Saver(environment, { ...options, playing: () => !this.paused });
     this.saver.press();
-    this.place = new Place(this.saver, routes.path);
+    this.place = new Place(this.saver, this.supply, routes.path);
     this.ladder =
       options.ladder ?? new Ladder(lecture.renditions ?? [], lecture.key_interval, routes.path);
     this.playhead = this.place.playhead;
@@ -510,17 +511,23 @@ export class Viewing implements FeedListener {
     if (jump && !this.paused) this.runScreen();
   }
 
-  onLost(retry: number): void {
+  onLost({ edge, letGo, retry = 0 }: Loss): void {
     this.heldUntil = 0;
     if (this.feed.reception.owesFirstFrame) return this.startAgain(retry);
     // A viewer who was waiting for a stream to pass has no companions, and can simply ask again
     // while they have time to wait.
     const ahead = (this.buffer.end - this.playhead.position) * nominalPeriod(this.playingSpeed);
     const waits = this.supply.patient && (this.paused || ahead > RESERVE_MS + STANDING_REACH_MS);
+    if (edge && letGo && !this.supply.interrupted)
+      this.supply.explain(edge, this.environment.now());
     if (waits) this.supply.reset();
-    else this.supply.lose();
+    else this.supply.lose(edge);
     if (waits && this.playhead.running) this.saveAsVictim();
     this.waitUntil(this.backoff.afterFailure(retry));
+  }
+
+  onOverloaded(edge: string): void {
+    this.supply.explain(edge, this.environment.now() + QUIET_SPELL_MS);
   }
 
   onNotice(notice: Notice): void {
@@ -565,6 +572,8 @@ export class Viewing implements FeedListener {
   }
 
   private onRewound(frame: number): void {
+    // The edge takes any recovery for a victim's. The next one brings no save, and goes on.
+    if (this.supply.explained) return this.leaveStream();
     // The edge may not know of an acknowledgement that came from another.
     const { acknowledged = 0 } = this.saver;
     this.buffer.continueFrom(frame);
@@ -779,6 +788,7 @@ export class Viewing implements FeedListener {
     if (this.playhead.stalls > stalls && !this.supply.interrupted) this.ladder.noteStall(now);
     this.followScreen();
     if (!advanced) return;
+    this.supply.onShown(now);
     this.log.onShown(now, position, this.playhead.position, this.playhead.period);
     if (this.ended) return this.pause();
     if (this.place.run !== "starting") return;
@@ -879,7 +889,7 @@ export class Viewing implements FeedListener {
     const { end } = this.buffer;
     // A place that is acknowledged already must not wait for a store that may have no quorum.
     const { unsettled, acknowledged = 0 } = this.saver;
-    const save = unsettled === acknowledged ? undefined : this.saver.take();
+    const save = unsettled === acknowledged || this.place.waived ? undefined : this.saver.take();
     this.feed.ask({ ...this.identity(), reason: "recover", frame: end, stream, save }, end, false);
   }
 
