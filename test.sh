@@ -7,7 +7,5 @@ source scripts/steps.sh
 install_packages run test
 build_everything
 side_by_side test_programs test_tools test_web
-test_clusters
-test_shipping
-side_by_side test_bucket test_browsers
+test_on_the_clock
 say "All tests passed"

@@ -71,6 +71,7 @@ function(convoy_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   convoy_skip_optimising(${name}_test)
+  # CTest cannot remember how long a test took if its name has spaces.
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       DISCOVERY_TIMEOUT 60)
+                       DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
 endfunction()

@@ -56,3 +56,31 @@ We had guessed that the bucket's tests were shorter than the browsers', and firs
 
 With empty caches the whole then took 22.4 minutes in one run, of which the sanitized tests took 7.5. Packages were installed already.
 `./check.sh` took 2.7 minutes for a change to one source of the edge, 1.7 of them in real clusters. A change to a widely included header or to the web player was not timed.
+
+## Cores that stood idle
+
+**Problem.** The whole had grown to 1,695 s on a fresh machine of 32 cores. The log of a run of 1,488 s, with warm caches, shows two stretches that leave most cores idle.
+
+| Stretch | Took | Change | Gain, worked out from that log and not timed |
+|---|---|---|---|
+| Real clusters, then shipping, then the bucket beside the browsers | 115 + 117 + 281 s | The first three start together, on 14, 6 and 12 cores of their own. The browsers (209 s) follow the first two | About 175 s |
+| The sanitized build, fuzzing and tests | 765 s, of which one storm of the store took 514 | CTest is given the release build's times, and so starts the longest first. The storms run on two threads, and the search for a planted bug on four. The web's linters and the model no longer hold back `clang-tidy` | 100 to 200 s |
+
+The second stretch is then bound by the processors: its tests add up to 7,660 s, beside `clang-tidy`.
+The threads change no result: the storms' totals and the seeds that catch the bugs were the same before and after. In the release build the longer search fell from 19.5 s to 4.4, on a busy machine.
+It matters most because any change moves the seed that catches, and 28 storms were needed this time.
+
+Would the timed tests be crowded? Each was run on as many cores as it now gets, while the rest of the machine compiled.
+
+| Step | Cores | Busy, at most over 3 s | Took | Result |
+|---|---|---|---|---|
+| Real clusters | 14 | 7.8 | 126 s | 113 passed |
+| The bucket | 12 | 7.7, and under 3 after 110 s | 267 s | Passed. An earlier run failed one test, as we had not installed the npm packages |
+| Shipping's two runs of `scripts/hosts` | 6 | Not read | 81 s | Passed. An earlier run did not start, as we had not copied the probe |
+
+| Not chosen | Why |
+|---|---|
+| Starting a list of long tests by hand, before the rest is built | It put 46 processes on 32 cores, which could stretch a test of nine minutes towards its limit of fifteen. The list would go stale too |
+| Optimising the sanitized tests' own code, or a build without the fuzzer's counters | We guessed at a half. A profile gives unoptimised code 8 to 21% of three long tests, and the fuzzer's callbacks 1% |
+| Faster compiling | The whole release build is 3,600 processor-seconds, so under two minutes |
+| Compiling beside the timed tests | It would crowd them |

@@ -52,7 +52,7 @@ test_web() {
   (cd web && npm test)
 }
 
-# The steps from here on judge promises on the wall clock, so nothing else may run beside them.
+# The steps from here on judge promises on the wall clock, so no other work may run beside them.
 
 # Each needs about a third of a core.
 test_clusters() {
@@ -62,7 +62,8 @@ test_clusters() {
 
 test_shipping() {
   say "The Debian package and the multi-host scripts"
-  build build deb
+  # Configuring again would rewrite files that the steps beside this one read.
+  cmake --build build --target deb
   tests/shipping/package_test.sh build
   tests/shipping/hosts_test.sh build/convoy
   python3 -B tests/shipping/test_verdict.py
@@ -78,6 +79,33 @@ test_browsers() {
   say "Real browsers"
   (cd web && CONVOY=$PWD/../build/convoy npm run test:browser)
 }
+
+# They mostly wait, so a large machine runs three at once, each on cores of its own, of which it
+# keeps two thirds busy at most. The browsers begin when the bucket has only its idlest tests left.
+test_on_the_clock() {
+  if ((cores < 32)); then
+    test_clusters
+    test_shipping
+    side_by_side test_bucket test_browsers
+  else
+    side_by_side bucket_apart others_apart
+  fi
+}
+clusters_apart() { on_cores 0 14 test_clusters; }
+shipping_apart() { on_cores 14 20 test_shipping; }
+bucket_apart() { on_cores 20 32 test_bucket; }
+others_apart() {
+  side_by_side clusters_apart shipping_apart
+  test_browsers
+}
+
+# on_cores FROM TO STEP keeps a step to that slice of the cores that this process may use.
+on_cores() (
+  python3 -c 'import os, sys
+shell, start, end = map(int, sys.argv[1:])
+os.sched_setaffinity(shell, sorted(os.sched_getaffinity(shell))[start:end])' "$BASHPID" "$1" "$2"
+  "$3"
+)
 
 # side_by_side STEP... runs steps at once, if there are cores for that, and fails if any does.
 side_by_side() {

@@ -1,3 +1,7 @@
+#include <array>
+#include <atomic>
+#include <future>
+
 #include "roles/store/planted_bugs.h"
 #include "simulation/harness/random_run.h"
 #include "simulation/scenario.h"
@@ -220,24 +224,39 @@ class PlantedBug : public ::testing::TestWithParam<store::Bug> {
   void TearDown() override { store::planted_bug = store::Bug::kNone; }
 };
 
+bool reads_a_lost_position(std::uint32_t seed) {
+  return weathers_of(seed).front() == Weather::kStoreStorm &&
+         std::ranges::any_of(
+             run_seed(seed, Weather::kStoreStorm).problems, [](const std::string& problem) {
+               return problem.find("but the saved position was") != std::string::npos;
+             });
+}
+
+// The first seed that does so with the bug, or `end`. Under the sanitizers, one thread could search
+// for longer than a test may take.
+std::uint32_t first_to_catch(store::Bug bug, std::uint32_t from, std::uint32_t end) {
+  std::atomic<std::uint32_t> next = from;
+  const auto search = [&] {
+    store::planted_bug = bug;  // In this thread alone.
+    std::uint32_t seed = next++;
+    while (seed < end && !reads_a_lost_position(seed)) seed = next++;
+    next = end;
+    return seed;
+  };
+  std::array<std::future<std::uint32_t>, 4> searches;
+  for (auto& each : searches) each = std::async(std::launch::async, search);
+  std::uint32_t first = end;
+  for (auto& each : searches) first = std::min(first, each.get());
+  return first;
+}
+
 TEST_P(PlantedBug, IsCaughtByASeedThatPassesWithoutIt) {
   constexpr std::uint32_t kMostSeeds = 1000;
-  store::planted_bug = GetParam();
-  const auto reads_a_lost_position = [](std::uint32_t seed) {
-    return std::ranges::any_of(
-        run_seed(seed, Weather::kStoreStorm).problems, [](const std::string& problem) {
-          return problem.find("but the saved position was") != std::string::npos;
-        });
-  };
   // These caught them when last recorded. Any change gives a seed another course.
-  std::uint32_t seed = GetParam() == store::Bug::kSkipCatchUp ? 79 : 29;
-  while (seed < kMostSeeds &&
-         (weathers_of(seed).front() != Weather::kStoreStorm || !reads_a_lost_position(seed))) {
-    ++seed;
-  }
+  const std::uint32_t recorded = GetParam() == store::Bug::kSkipCatchUp ? 79 : 29;
+  const std::uint32_t seed = first_to_catch(GetParam(), recorded, kMostSeeds);
   ASSERT_LT(seed, kMostSeeds);
   std::cout << "caught by seed " << seed << "\n";
-  store::planted_bug = store::Bug::kNone;
   EXPECT_THAT(run_seed(seed, Weather::kStoreStorm).problems, IsEmpty());
 }
 

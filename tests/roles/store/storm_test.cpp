@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <cstdlib>
+#include <future>
 #include <iostream>
 
 #include "roles/store/cluster.h"
@@ -19,6 +20,18 @@ std::uint32_t setting(const char* name, std::uint32_t fallback) {
   return text != nullptr ? std::stoul(text) : fallback;
 }
 
+// On two threads, as these are the longest tests under the sanitizers.
+std::vector<StormResult> results_of(Workload workload, std::uint32_t first, std::uint32_t seeds) {
+  std::vector<StormResult> results(seeds);
+  const auto run_every_other = [&](std::uint32_t index) {
+    for (; index < seeds; index += 2) results[index] = run_storm(first + index, workload);
+  };
+  auto odd = std::async(std::launch::async, run_every_other, 1);
+  run_every_other(0);
+  odd.get();
+  return results;
+}
+
 void run_storms(Workload workload, std::uint32_t seeds) {
   const std::uint32_t first = setting("STORE_FIRST_SEED", 1);
   std::size_t answered = 0;
@@ -28,8 +41,9 @@ void run_storms(Workload workload, std::uint32_t seeds) {
   std::size_t second_disks = 0;
   std::size_t growths = 0;
   std::size_t layout_changes = 0;
+  const std::vector<StormResult> results = results_of(workload, first, seeds);
   for (std::uint32_t seed = first; seed < first + seeds; ++seed) {
-    const StormResult result = run_storm(seed, workload);
+    const StormResult& result = results[seed - first];
     EXPECT_THAT(result.violations, ::testing::IsEmpty())
         << "replay with STORE_FIRST_SEED=" << seed << " STORE_SEEDS=1 SPDLOG_LEVEL=info";
     answered += result.answered;
