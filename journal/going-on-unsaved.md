@@ -1,0 +1,30 @@
+# With no quorum, only a failure sends a viewer back
+
+**The problem.** On a really shaped link, 10 of 35 viewers who had been let go went back, as the store lost its quorum just afterwards. No server had failed, so that broke the order.
+Both players took every loss of frames for a failure. `going_back_test.cpp` shrinks a core or a link, and loses the quorum at five moments from 7 s before to 4 s after.
+It showed that the known issue was too narrow: the two seconds did not matter.
+
+| What shrinks | Most rewinds in a run, before | After |
+|---|---|---|
+| A lone edge's core, to half | 35 | 0 |
+| A lone edge's link, to half | 28 | 0 |
+| The link of one edge of three, to 40% | 19 | 0 |
+| A lone stream server's core or link, to half | 34, 29 | 0 |
+| A lone edge's link, to 15% | 118 | Some. 5 in the last build that counted them |
+| The link of one edge of three, to 15% | 55 | About 50 |
+
+**The choice.** An edge can explain a stall: by letting a viewer go who is no victim, or by the new message `overloaded`. It sends that to all at a verdict, and before a failed save's answer within 10 s of a backlog.
+With a quorum nothing changes. Without one, an explained stall ends by going on unsaved, as every other viewer does meanwhile. No edge can explain another's silence, a closed connection or an `interrupted`.
+
+**Not built.**
+
+- Never saving with such a recovery. It is simpler, but a true victim who was wrongly excused would then go on unsaved although the store was well.
+- Having the edge answer with tickets. That would mend old players too, but they would stand still until the quorum was back, and another edge would know nothing of it.
+
+**What failed.** Speaking only after a verdict left 70 and 118 rewinds on the collapsed lone edge. Telling everybody at the first backlog saved only a sixth of those on one edge of three, and would cost a burst at each hiccup.
+
+**Left.** A path that is silent for 1.1 s before any word gets through is, to the player, a cut, for which the fourth promise demands going back. A student's own outage is the same by reading.
+An edge that freezes within 10 s of its overload is wrongly excused, and with no quorum its viewers go on unsaved. The players of 0.4.0 go back as before.
+The 17 rewinds with [a gathered second save](a-cheaper-night.md#newcomers-forced-the-stores-syncs) were not run again.
+
+**A changed test.** `random-faults.test.ts` demanded an acknowledgement after every `detached`, which with no quorum is the bug. It now excuses the one frame at which a viewer was let go, if the store lacked its quorum during that stall.
