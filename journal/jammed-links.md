@@ -74,6 +74,7 @@ The price is that some go back who had up to 2 s of video, and might have played
 
 **A full buffer.** A stream that runs 1% fast took playing viewers off it at 80% of their buffer, with no booking. With 10 s buffers and a reserve of one slot, 108 viewers had 64 violations within a minute, and stalls of 40 s.
 They now stay until the whole buffer is ahead, which with the default takes over three hours at 1%.
+That only put it off. Now a screen with four fifths of its buffer ahead runs as fast as its stream, so the buffer stops filling. The test runs for 280 s with no violation, and is no `KnownBug`.
 
 **One costly second.** Letting no reading more than double the price passed its test. But 7 of 30 random shortages then failed, all on stream servers' cores, where none had. It is in `experiments/clipped_readings`.
 

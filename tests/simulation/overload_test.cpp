@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -99,7 +97,7 @@ TEST(Overload, ALongScrubStallsNoScreenThoughTheReserveIsOneSlot) {
 
 // Nine classes fill a server of ten slots. Each student pauses until their buffer would halt, and
 // their stream, which runs 1% fast, then adds to it. The buffer is a sixtieth of the default.
-std::uint64_t stalls_as_buffers_fill_for(Duration length) {
+TEST(Overload, AFastStreamTakesNobodyOffItThoughTheReserveIsOneSlot) {
   Simulation simulation(kSeed, {.edges = 1, .stream_servers = 1, .slots = 10});
   TraceBuilder builder(kSeed);
   for (LectureId lecture = 0; lecture < 9; ++lecture) {
@@ -111,18 +109,8 @@ std::uint64_t stalls_as_buffers_fill_for(Duration length) {
       builder.add(5s + pause, student, Action::kResume, lecture);
     }
   }
-  const std::size_t audience = simulation.add({builder.build(), length, 10s});
-  simulation.finish();
-  return simulation.verdict(audience).violations[check::Promise::kRate];
-}
-
-TEST(Overload, AFastStreamTakesNobodyOffItForALecturesLength) {
-  EXPECT_EQ(stalls_as_buffers_fill_for(75s), 0);
-}
-
-TEST(KnownBug, ViewersWhoseBuffersFillStallIfTheReserveIsOneSlot) {
-  const std::uint64_t stalls = stalls_as_buffers_fill_for(280s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stalls, 0), "stalls");
+  const std::size_t audience = simulation.add({builder.build(), 280s, 10s});
+  finish_with_no_harm_to(simulation, {audience});
 }
 
 // Every edge keeps a small part of the reserve, and a class's route names a few of them.

@@ -338,3 +338,15 @@ test("a pause just after the tab was hidden keeps what has been heard", () => {
   rig.run(1000, { visible: false });
   assert.equal(rig.stored, position);
 });
+
+test("a screen whose buffer is full keeps up with a fast stream, and stays on it", () => {
+  const rig = new Rig(0, { limits: { seconds: 20, bytes: 1e9 } });
+  Object.assign(rig.a, { shared: true, steering: 1.04 });
+  rig.run(2000);
+  rig.viewing.pause();
+  rig.run(14_000);
+  rig.viewing.resume();
+  rig.run(200_000);
+  assert.equal(rig.plays.length, 1);
+  assert.deepEqual(rig.starts(), [0]);
+});

@@ -26,7 +26,8 @@ void Screen::run(Time now, SpeedPercent speed) {
   moving_ = false;
   stalled_ = {};
   shortest_period_ = promise::kRateWindow / promise::most_frames_in_window(speed) + 1us;
-  paced_period_ = nominal_period_ = from_seconds(1 / nominal_frames_per_second(speed));
+  nominal_period_ = from_seconds(1 / nominal_frames_per_second(speed));
+  relax();
 }
 
 std::optional<Duration> Screen::note_arrival(Time now, Frame first, Duration period,
@@ -54,6 +55,7 @@ std::optional<Duration> Screen::note_arrival(Time now, Frame first, Duration per
                                   std::max(stream_rate, 1 - promise::kRateTolerance));
   paced_period_ =
       from_seconds(to_seconds(nominal_period_) / std::min(std::max(wanted, slowest), 1.0));
+  following_period_ = std::clamp(period, shortest_period_, nominal_period_);
   return lead;
 }
 
@@ -70,8 +72,10 @@ bool Screen::advance(Time now, const FrameBuffer& buffer, ViewerEvents& events) 
 }
 
 Duration Screen::period(const FrameBuffer& buffer) const {
-  if (buffer.capacity() > 0) return paced_period_;
-  if (buffer.end() - position_ >= kRealLeadFrames) return shortest_period_;
+  const Frame ahead = buffer.end() - position_;
+  if (buffer.capacity() > 0)
+    return ahead < watermarks(buffer.capacity()).full ? paced_period_ : following_period_;
+  if (ahead >= kRealLeadFrames) return shortest_period_;
   return std::clamp(socket_period_, shortest_period_, nominal_period_ * kLongestPeriod / 1000);
 }
 

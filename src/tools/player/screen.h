@@ -8,7 +8,7 @@ namespace convoy::player {
 // Decides when each frame is shown. A frame is shown one period after the one before, or when the
 // socket's schedule makes it due if that is later. The screen runs slow until it has the cushion
 // that the link needs, and keeps what a stall or a fast stream has brought. Only a player with no
-// time-shift runs fast, to use that up.
+// time-shift runs fast to use that up, and one whose buffer is full keeps up with its stream.
 class Screen {
  public:
   // The next frame to show.
@@ -26,7 +26,7 @@ class Screen {
   // Returns the time until the screen needs them, if it is moving.
   std::optional<Duration> note_arrival(Time now, Frame first, Duration period, Duration cushion);
   // With no stream there is no schedule to follow.
-  void relax() { paced_period_ = nominal_period_; }
+  void relax() { paced_period_ = following_period_ = nominal_period_; }
   // The buffer now holds other video, about which the latest message says nothing.
   void forget_arrival() { arrived_first_ = ~Frame{0}; }
   // Shows what was due by `now`, each frame at its own time. True if there was any.
@@ -41,6 +41,8 @@ class Screen {
   Duration nominal_period_{};
   Duration shortest_period_{};
   Duration paced_period_{};
+  // With a full buffer. Leaving a fast stream would take a slot that nobody has booked.
+  Duration following_period_{};
   // What stalls have taken from the windows that are open.
   Duration stalled_{};
   Time stalled_until_;

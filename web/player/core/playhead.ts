@@ -12,8 +12,9 @@ export const SLEEP_MS = 1500;
 
 /**
  * The clock that picture and sound both follow. It runs a cushion behind the socket's schedule.
- * It runs slow until that cushion is what the link needs, and never fast: what a stall or a fast
- * stream has brought is kept, and spares the viewer the next stall or a slow stream.
+ * It runs slow until that cushion is what the link needs. What a stall or a fast stream has brought
+ * is kept, and spares the viewer the next stall or a slow stream. Only with a full buffer does it
+ * keep up with a fast stream, as leaving that would take a slot that nobody has booked.
  */
 export class Playhead {
   /** The next frame to show. */
@@ -77,7 +78,7 @@ export class Playhead {
   }
 
   /** A message has brought frames from `first` on, `period` apart. */
-  noteArrival(now: number, first: number, period: number): void {
+  noteArrival(now: number, first: number, period: number, bufferFull = false): void {
     if (!this.moving) return;
     this.steered = Math.abs(period - this.nominal) > 0.01;
     if (this.startsWith !== undefined) {
@@ -92,7 +93,8 @@ export class Playhead {
     const stalled = now < this.stalled.until ? this.stalled.time : 0;
     const spare = Math.min(SCREEN_ALLOWANCE_MS - stalled, SCREEN_ALLOWANCE_MS / 4 + lead);
     const slowest = Math.min(1 - spare / RATE_WINDOW_MS, streamRate);
-    this.period = this.nominal / Math.min(Math.max(wanted, slowest), 1);
+    const fastest = bufferFull ? Math.max(streamRate, 1) : 1;
+    this.period = this.nominal / Math.min(Math.max(wanted, slowest), fastest);
   }
 
   /** With no stream there is no schedule to follow. */

@@ -41,6 +41,11 @@ function seeksCompany(state: BufferState): boolean {
   return waitForCompany === undefined ? !shared : playingPatience(state) >= waitForCompany;
 }
 
+/** The last fifth stays behind the screen, for a rewind. */
+export function isFull({ capacity, end, screen }: BufferState): boolean {
+  return capacity > 0 && end - screen >= capacity - Math.floor(capacity / 5);
+}
+
 /** How long the frame at `end` can wait. */
 export function patience(state: BufferState): number {
   return state.paused ? PAUSED_PATIENCE_MS : playingPatience(state);
@@ -66,9 +71,8 @@ export function afterProgress(state: BufferState): FeedOrder {
 function keepBetweenMarks(state: BufferState, fillsLastFifth: boolean): FeedOrder {
   if (!holdsScreen(state) || state.end >= state.lectureFrames) return { kind: "keep" };
   const ahead = state.end - state.screen;
-  const fifth = Math.floor(state.capacity / 5);
-  const full = state.capacity - (fillsLastFifth ? 0 : fifth);
-  if (state.fed) return { kind: ahead >= full ? "halt" : "keep" };
-  if (ahead > 3 * fifth) return { kind: "keep" };
+  const full = fillsLastFifth ? ahead >= state.capacity : isFull(state);
+  if (state.fed) return { kind: full ? "halt" : "keep" };
+  if (ahead > 3 * Math.floor(state.capacity / 5)) return { kind: "keep" };
   return { kind: "extend", patience: patience(state) };
 }

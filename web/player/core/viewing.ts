@@ -25,6 +25,7 @@ import {
   afterAction,
   afterProgress,
   type BufferState,
+  isFull,
   LEAST_PATIENCE_MS,
   patience,
   RESERVE_MS,
@@ -481,7 +482,8 @@ export class Viewing implements FeedListener {
     const atOnce =
       !this.supply.patient && (leadIn ?? frames).first === this.buffer.keyBefore(frames.first);
     this.supply.onFrames(held);
-    playhead.noteArrival(this.environment.now(), frames.first, frames.period);
+    const keepsUp = isFull(this.bufferState(playhead.position));
+    playhead.noteArrival(this.environment.now(), frames.first, frames.period, keepsUp);
     // A booking's answer comes too late to ask for a frame that has been pushed out meanwhile.
     const sought =
       this.booking && this.booking.stage !== "playing meanwhile" ? this.booking.target : Infinity;
