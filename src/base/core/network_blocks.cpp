@@ -5,6 +5,7 @@
 #include <boost/asio/ip/network_v6.hpp>
 #include <optional>
 #include <stdexcept>
+#include <string_view>
 
 namespace convoy {
 namespace {
@@ -15,6 +16,8 @@ namespace ip = boost::asio::ip;
 constexpr int kMappedPrefix = 96;
 
 std::optional<ip::network_v6> parse_block(const std::string& text) {
+  // The library lets a longer prefix length overflow.
+  if (text.size() - text.find('/') > std::string_view("/128").size()) return std::nullopt;
   boost::system::error_code error;
   if (text.find(':') != std::string::npos) {
     const ip::network_v6 block = ip::make_network_v6(text, error);

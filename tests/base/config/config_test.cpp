@@ -69,7 +69,8 @@ TEST_F(ConfigTest, MistakesAreRefusedWithTheirLine) {
 }
 
 TEST_F(ConfigTest, TheWaysIntoAZoneAreChecked) {
-  for (const std::string block : {"10.1.0.0", "10.1.0.0/33", "campus", "::/129", ""})
+  for (const std::string block :
+       {"10.1.0.0", "10.1.0.0/33", "campus", "::/129", "", "10.0.0.0/4294967304", "::/4294967304"})
     expect_refused("[zones.a]\nnetworks = ['" + block + "']", ":2: `networks` must have blocks");
   expect_refused("[zones.a]\nnetworks = ['10.1.0.0/16']\n[zones.b]\nnetworks = ['10.1.2.3/16']",
                  "zones.b.networks has 10.1.2.3/16, which another zone lists too");
