@@ -101,7 +101,7 @@ class Stage implements Environment {
   }
 
   private direct(edge: ScriptedEdge, [verb, first, ...rest]: string[]): void {
-    const { request = 0, frame = 0 } = edge.plays.at(-1) ?? {};
+    const { request = 0, frame = 0, due_in_ms } = edge.plays.at(-1) ?? {};
     switch (verb) {
       case "asked":
         return this.expectPlay(edge, Number(first), JSON.parse(rest.join(" ")) as object);
@@ -112,6 +112,7 @@ class Stage implements Environment {
         edge.dueAt = undefined;
         return this.say(edge, {
           ...admission(request, frame, this.time - edge.queue),
+          due_in_ms,
           standby: first === "standby",
         } as EdgeMessage);
       case "refuses": {

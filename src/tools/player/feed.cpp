@@ -326,8 +326,12 @@ void Feed::accept_handover(Time now, Requester::Admission admission,
                            const wire::Admitted& admitted) {
   const Frame boundary = admission.play.frame.value_or(0);
   if (admission.play.feed != flowing()) return;
-  if (flowing() && (reception_.next() > boundary || !splice_.schedules_agree(now, admitted)))
+  if (flowing() && reception_.next() > boundary) return;
+  if (flowing() && !splice_.schedules_agree(now, admitted)) {
+    if (splice_.may_ask_again(now))
+      time_handover(now, requester_.repeat_handover(now, std::move(admission)));
     return;
+  }
   context_.events.on_handover_completed(now);
   std::unique_ptr<EdgeLink> old_link = std::exchange(link_, std::move(admission.link));
   watch_.on_link_changed();

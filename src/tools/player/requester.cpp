@@ -45,6 +45,14 @@ EdgeLink* Requester::ask_for_handover(Time now, wire::Play play, const Address& 
   return standby != nullptr && standby->is_open() ? standby : nullptr;
 }
 
+EdgeLink& Requester::repeat_handover(Time now, Admission admission) {
+  EdgeLink& link = *admission.link;
+  kept_.keep(std::move(admission.link));
+  begin(now, std::move(admission.play), {.edges = {link.address()}}, /*urgent=*/false);
+  request()->advance(now, nullptr, kept_, chooser_);
+  return link;
+}
+
 void Requester::begin(Time now, wire::Play play, Choices choices, bool urgent) {
   play.pass = pass_;
   play.reports = true;

@@ -36,6 +36,8 @@ class Requester {
            const EdgeLink* doubted);
   // Returns the standby, if that leads to the edge and is open.
   EdgeLink* ask_for_handover(Time now, wire::Play play, const Address& edge);
+  // Makes a handover's request anew, on the link that has admitted it. Returns that link.
+  EdgeLink& repeat_handover(Time now, Admission admission);
   // Keeps a connection to the edge that a recovery from `present` would ask first.
   void stand_by(Time now, const wire::Play& viewing, Frame near, const EdgeLink& present);
   void withdraw() { request_.reset(); }

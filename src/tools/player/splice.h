@@ -19,6 +19,8 @@ class Splice {
   // The new edge's link is open. Returns when to ask for the frame.
   Duration on_open(Time now);
   bool schedules_agree(Time now, const wire::Admitted& admitted);
+  // After they did not agree: there is time to ask the new edge again.
+  bool may_ask_again(Time now) const;
 
   void begin(Time now, std::unique_ptr<EdgeLink> old_link, Frame boundary);
   // Null unless it has begun.
@@ -38,6 +40,7 @@ class Splice {
   Time opened_at_;
   std::unique_ptr<EdgeLink> old_link_;
   Frame boundary_ = 0;
+  int tries_ = 0;
   std::vector<Early> early_;
 };
 

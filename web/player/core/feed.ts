@@ -434,15 +434,16 @@ export class Feed implements LinkEvents {
     if (standby) this.onOpen(standby);
   }
 
-  private acceptHandover(
-    { feed, frame: boundary = 0 }: Play,
-    link: Link,
-    admitted: Message<"admitted">,
-  ): void {
+  private acceptHandover(play: Play, link: Link, admitted: Message<"admitted">): void {
+    const { feed, frame: boundary = 0 } = play;
     const { reception, splice } = this;
     if (feed !== this.flowing) return link.close();
-    if (feed && (reception.next > boundary || !splice.schedulesAgree(admitted)))
-      return link.close();
+    if (feed && reception.next > boundary) return link.close();
+    if (feed && !splice.schedulesAgree(admitted)) {
+      if (!splice.mayAskAgain) return link.close();
+      this.requester.repeatHandover(play, link);
+      return this.onOpen(link);
+    }
     const old = this.replaceLink(link);
     this.listener.onLinkChanged();
     if (!feed || !old) {

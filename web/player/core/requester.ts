@@ -108,6 +108,13 @@ export class Requester {
     return standby?.opened ? standby : undefined;
   }
 
+  /** Makes a handover's request anew, on the connection that has admitted it. */
+  repeatHandover(play: Play, link: Link): void {
+    this.kept.keep(link);
+    const request = this.begin(play, { edges: [link.edge], fallbacks: [] }, false);
+    request.advance(undefined, this.kept, this.events, this.routes);
+  }
+
   withdraw(): void {
     this.request?.finish();
     this.request = undefined;

@@ -10,6 +10,8 @@ import {
 } from "./timing.js";
 
 const MOST_EARLY_MESSAGES = 100;
+/** One late answer spoils two: its own, and the next by the guess that it leaves. */
+const MOST_TRIES = 5;
 
 export type StreamNews = Frames | Message<"interrupted" | "rewound" | "detached">;
 
@@ -25,6 +27,7 @@ export class Splice {
   private due = 0;
   private offersDelay = 0;
   private openedAt = 0;
+  private tries = 0;
   private readonly early: StreamNews[] = [];
 
   constructor(
@@ -35,13 +38,14 @@ export class Splice {
   onOffer({ due_in_ms = 0 }: Message<"handover">): void {
     this.due = this.environment.now() + due_in_ms;
     this.offersDelay = this.routes.path.delay;
+    this.tries = 0;
   }
 
   /** The new edge's connection is open. Returns when to ask for the frame. */
   onOpen(): number {
     // A delay that held up the offer, and is over, will not hold up the frame.
     const over = this.offersDelay - this.routes.path.delay;
-    if (over > LATE_FRAME_MS) this.due -= over;
+    if (this.tries++ === 0 && over > LATE_FRAME_MS) this.due -= over;
     this.openedAt = this.environment.now();
     return this.due - this.openedAt - this.routes.roundTrip - HANDOVER_EARLY_MS;
   }
@@ -49,9 +53,15 @@ export class Splice {
   schedulesAgree({ due_in_ms = 0 }: Message<"admitted">): boolean {
     const stepBack = this.environment.now() + due_in_ms - this.due;
     if (stepBack <= LARGEST_STEP_BACK_MS && -stepBack <= LARGEST_STEP_FORWARD_MS) return true;
-    // The guess at the round trip was wrong. The old edge will offer again.
+    // The guess at the round trip was wrong.
     this.routes.roundTrip = this.environment.now() - this.openedAt;
     return false;
+  }
+
+  /** After they did not agree: there is time to ask the new edge again. */
+  get mayAskAgain(): boolean {
+    const left = this.due - this.environment.now();
+    return this.tries < MOST_TRIES && this.routes.roundTrip + HANDOVER_EARLY_MS < left;
   }
 
   begin(oldLink: Link, boundary: number): void {
