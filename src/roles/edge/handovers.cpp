@@ -22,7 +22,12 @@ bool ends_too_soon(Time now, const SharedStream& stream) {
 Time Handovers::poll(Time now, bool room_in_doubt) {
   if (now < next_round_) return next_round_;
   settle_offers(now);
-  mover_.begin_round(now, {directory_.draining(), cannot_save(), directory_.surplus()});
+  Mover::Orders orders{directory_.draining(), directory_.stranded(), directory_.surplus()};
+  if (directory_.severed()) {
+    orders.stranded = false;
+    for (const auto& [id, stream] : table_.streams()) orders.severed += stream.members().size();
+  }
+  mover_.begin_round(now, orders);
   find_strays(now);
   std::size_t offers_left = room_in_doubt && !leaving() ? 0 : most_new_offers();
   for (const auto& [id, stream] : table_.streams()) {
@@ -46,7 +51,7 @@ Time Handovers::poll(Time now, bool room_in_doubt) {
     offer(now, *table_.find(id),
           {members.begin(), members.begin() + static_cast<std::ptrdiff_t>(count)}, *edge);
   }
-  return next_round_ = now + Mover::kRound;
+  return next_round_ = mover_.next_round();
 }
 
 // The zones that a severed edge offers may be dead, and stay so for hours.

@@ -22,14 +22,15 @@ void Mover::begin_round(Time now, const Orders& orders) {
   newest_ = orders.surplus > 0 ? kYoungestToMove : now - round_;
   round_ = now;
   orders_ = orders;
+  most_severed_ = orders.severed > 0 ? std::max(most_severed_, orders.severed) : 0;
   // The director's figure still counts those who are on offer.
   if (now < surplus_known_from_) orders_.surplus = left;
 }
 
 std::size_t Mover::viewers_to_offer(const Candidate& stream) const {
   if (orders_.stranded) return stream.viewers;
-  if (paced_until_ >= round_ + kRound) return 0;
-  if (orders_.draining) return stream.viewers;
+  if (paced_until_ >= next_round()) return 0;
+  if (orders_.draining || orders_.severed > 0) return stream.viewers;
   // Those who have been moved once, perhaps because they were shed, are never handed back.
   if (stream.moved_here || round_ < backed_off_until_ || stream.age < kYoungestToMove) return 0;
   // One who is alone in a quiet lecture has nobody to meet, and goes home at their next request.
@@ -43,7 +44,9 @@ void Mover::on_offer(std::size_t viewers) {
   if (orders_.surplus > 0 && round_ >= surplus_known_from_)
     surplus_known_from_ = round_ + 2 * kOfferLife;
   orders_.surplus -= std::min(orders_.surplus, viewers);
-  const std::size_t rate = orders_.draining ? kDrainedPerSecond : kMovedPerSecond;
+  const std::size_t rate = std::max<std::size_t>(
+      orders_.draining || orders_.severed > 0 ? kDrainedPerSecond : kMovedPerSecond,
+      most_severed_ * 1s / kOfferLife);
   paced_until_ = std::max(paced_until_, round_) +
                  from_seconds(static_cast<double>(viewers) / static_cast<double>(rate));
 }

@@ -20,6 +20,9 @@ class Mover {
     // Its viewers go unsaved, so they leave as fast as the other edges will take them.
     bool stranded = false;
     std::size_t surplus = 0;
+    // The viewers of a severed edge. A whole zone's leave together, so each edge spreads its offers
+    // over the life of one, in short rounds.
+    std::size_t severed = 0;
   };
   struct Candidate {
     std::size_t viewers = 0;
@@ -30,6 +33,7 @@ class Mover {
   };
 
   void begin_round(Time now, const Orders& orders);
+  Time next_round() const { return round_ + (orders_.severed > 0 ? kRound / 10 : kRound); }
   // A new stream is suspected of being a stray, until it is seen at home. An older one that the map
   // leaves behind has its neighbours here, and its viewers will ask anew.
   bool is_new(Duration age) const { return age <= newest_; }
@@ -42,6 +46,7 @@ class Mover {
  private:
   Time round_;
   Orders orders_;  // With what is left of the surplus.
+  std::size_t most_severed_ = 0;
   Duration newest_{};
   Time surplus_known_from_;
   Time paced_until_;
