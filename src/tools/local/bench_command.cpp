@@ -89,6 +89,10 @@ Command::Action define(CLI::App& app) {
   add_zone_options(app, options->demand.zones);
   app.add_option("--habit", options->report.habit, "Also holds streams to this habit's bound")
       ->check(CLI::IsMember({"brief", "study"}));
+  app.add_option("--examples", options->report.examples,
+                 "How many violations of each promise --json lists")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
   app.add_option("--record", options->load.record, "Writes every viewer's events to this file");
   app.add_flag("--keep-logs", options->keep_logs, "Keeps the nodes' logs after a clean run too");
   app.add_flag("--json", options->json, "Prints the report as one JSON object");

@@ -87,6 +87,18 @@ TEST_F(Failure, IsFollowedUntilSavesAreAcknowledgedAgain) {
   EXPECT_EQ(verdict({over}).aftermaths.at(5s).saved_again, 0s);
 }
 
+TEST_F(Failure, IsNotChargedWithAWaitThatBeganAfterItsEnd) {
+  const Fault over{.role = "director", .node = "director-1", .at = 5s, .until = elapsed()};
+  acknowledges = false;
+  flow(200ms);
+  save();
+  flow(2s);
+  acknowledges = true;
+  save();
+  flow(15s);
+  EXPECT_EQ(verdict({over}).aftermaths.at(5s).saved_again, 0s);
+}
+
 TEST_F(Failure, ARefusalIsCountedInItsSecond) {
   events.on_seek(now, 9000);
   events.on_refused(now, "full", 1s);
