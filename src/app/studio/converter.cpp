@@ -16,8 +16,6 @@ using State = uploads::Upload::State;
 
 constexpr Duration kBeatEvery = 1s;
 constexpr Duration kAbandonedAfter = 15s;
-// Time for another studio to take the upload.
-constexpr Duration kRestAfterFailure = 2 * kLookEvery;
 constexpr std::uint32_t kMostFailures = 3;
 
 }  // namespace
@@ -46,7 +44,8 @@ void Converter::work(const std::stop_token& stop) {
       const auto upload = claim_next();
       failing = false;
       if (upload) {
-        if (!attempt(*upload, stop)) rest(stop, kRestAfterFailure);
+        // After a failure, another studio gets time to take the upload.
+        if (!attempt(*upload, stop)) rest(stop, 2 * kLookEvery);
         continue;
       }
     } catch (const std::exception& error) {

@@ -5,9 +5,6 @@
 namespace convoy {
 namespace {
 
-// One covered delay makes no more lag than this, and is given back without help. With more, the
-// next delay could make a burst that is past mending.
-constexpr Duration kTolerableLag = promise::kRoughPathDelay;
 constexpr std::size_t kMostHolds = 2 * promise::most_frames_in_window(kSpeeds.back());
 constexpr Duration kDelayedAcknowledgement = 40ms;
 // Each change makes the planner look at the stream again.
@@ -55,7 +52,9 @@ void PathReports::brake_late_frames(Time now, const wire::Late& late, Frame next
     const Time until = std::min(wire::time_of_stamp(late.stamps[i]), now) + promise::kRateWindow +
                        promise::kQuickestPathDoubt;
     brake_.hold(frame, until);
-    if (until - schedule.due(frame) > kTolerableLag) lagging_until_ = until;
+    // One covered delay makes no more lag than this, and is given back without help. With more, the
+    // next delay could make a burst that is past mending.
+    if (until - schedule.due(frame) > promise::kRoughPathDelay) lagging_until_ = until;
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "merging/timeshift/timeshift.h"
+
 namespace convoy {
 namespace {
 
@@ -9,11 +11,7 @@ using edge_rules::kLookEvery;
 
 // Longer than those who were refused stay away.
 constexpr Duration kShortage = 10s;
-// A viewer who is playing from their buffer can wait longer for a slot.
-constexpr Duration kPatientTimeToOpen = 1s;
 constexpr Duration kCompanionReach = 2 * kLookEvery;
-// Whoever can wait longer is paused, or has time to be promised a slot later.
-constexpr Duration kLongestPromise = 10min;
 constexpr Duration kCountEvery = 50ms;
 // Other edges see the same free slots, and hear of this one's promises late. So in one second it
 // promises only a small part of them without asking a server.
@@ -42,9 +40,11 @@ StreamId stream_given_up(const Viewer& viewer) {
   return own != 0 ? own : viewer.told.leaves(viewer.request->play.patience);
 }
 
+// Whoever can wait longer than a full buffer lasts is paused, or has time to be promised a slot
+// later.
 bool is_owed_promise(Time now, const Viewer& viewer) {
   return viewer.state() == Viewer::State::kParked && viewer.place.demand() == Demand::kOwed &&
-         viewer.patience.until() - now <= kLongestPromise;
+         viewer.patience.until() - now <= kDefaultTimeshift;
 }
 
 std::uint64_t millislots_of(const Viewer::Request& request) {
@@ -319,7 +319,8 @@ void Plays::open_for(Time now, Viewer& viewer, Frame frame) {
       gather(now, companion, stream, unpark(companion));
     }
   }
-  table_.open_source(now, stream, false, stream.demand(), now + kPatientTimeToOpen);
+  // A viewer who is playing from their buffer can wait for a slot as long as a victim.
+  table_.open_source(now, stream, false, stream.demand(), now + promise::kTimeToFindSlot);
 }
 
 void Plays::end_patience(Time now, Viewer& viewer) {

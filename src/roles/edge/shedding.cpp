@@ -10,9 +10,6 @@ namespace convoy {
 namespace {
 
 constexpr Duration kLookEvery = 25ms;
-// By then a player that was offered another edge has moved, or has been refused there. One who has
-// let two offers pass is let go.
-constexpr Duration kTimeToMove = promise::kRecovery;
 
 }  // namespace
 
@@ -74,7 +71,9 @@ void Shedding::shed(Time now) {
   if (newest.empty()) return;
   spdlog::warn("the {} cannot carry this edge's viewers: shedding the newest {}",
                wire::name_of(short_of_), newest.size());
-  const bool may_move = short_of_ != Shortage::kLink && now - began < 2 * kTimeToMove;
+  // A player that is offered another edge moves, or is refused there, as soon as a victim would.
+  // One who has let two offers pass is let go.
+  const bool may_move = short_of_ != Shortage::kLink && now - began < 2 * promise::kRecovery;
   const Duration oldest =
       std::chrono::floor<std::chrono::milliseconds>(newest.back()->place.since());
   // With nowhere to go, their retries would only take what they have left to the others.
@@ -91,11 +90,11 @@ void Shedding::shed(Time now) {
     if (may_move && (id == 0 ? directory_.others_have_room()
                              : handovers_.offer_refuge(now, *table_.find(id), viewers))) {
       began_ = began;
-      next_shed_ = now + kTimeToMove;
+      next_shed_ = now + promise::kRecovery;
       continue;
     }
     oldest_let_go_ = oldest;
-    if (now >= letting_go_until_) letting_go_until_ = now + 2 * kTimeToMove;
+    if (now >= letting_go_until_) letting_go_until_ = now + 2 * promise::kRecovery;
     turns_until_ = now + latest_retry();
     for (Viewer* viewer : viewers) let_go(now, *viewer);
   }

@@ -1,5 +1,7 @@
 #include "roles/edge/viewing_log.h"
 
+#include "merging/timeshift/timeshift.h"
+
 namespace convoy {
 namespace {
 
@@ -8,8 +10,6 @@ using viewings::kSpanFrames;
 // While all goes well. Trouble, and all of the first minute, is in the next batch.
 constexpr Duration kCopyEvery = 1min;
 constexpr std::size_t kMostSpans = 200'000;
-// A player may have shown this much from its buffer before it connects.
-constexpr Duration kLongestUnreported = 10min;
 // A player takes shorter steps back by itself.
 constexpr Frame kShortestRewind = kFramesPerSecond;
 
@@ -100,9 +100,10 @@ void ViewingLog::on_seen(Time now, const Viewer& viewer, const wire::Seen& seen)
   viewings::Figures* figures = figures_for(viewer);
   const std::uint16_t student =
       viewings::mark_of(viewer.grant.proof.student, viewer.group->lecture);
-  // A player is believed only as far as it has had time to show the frames.
+  // A player is believed only as far as it has had time to show the frames. It may have shown a
+  // full buffer before it connected.
   const std::uint64_t possible =
-      frames_in(now - connection->began + kLongestUnreported, kSpeeds.back() * 21 / 20);
+      frames_in(now - connection->began + kDefaultTimeshift, kSpeeds.back() * 21 / 20);
   const std::uint64_t before = connection->frames;
   Frame after = std::min(seen.after.value_or(0), viewer.lecture.frames);
   for (std::size_t at = 0; at + 1 < seen.runs.size(); at += 2) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/core/promises.h"
+
 namespace convoy::local {
 
 MachineUse::Summary MachineUse::summary() const {
@@ -10,7 +12,8 @@ MachineUse::Summary MachineUse::summary() const {
     return (to.cores.busy - from.cores.busy) / to_seconds(to.time - from.time);
   };
   Summary summary{.busy_cores = busy_cores(readings_.front(), readings_.back())};
-  const Duration stretch = std::min(kStretch, readings_.back().time - readings_.front().time);
+  const Duration stretch =
+      std::min(promise::kRateWindow, readings_.back().time - readings_.front().time);
   for (const Reading& from : readings_) {
     const auto to = std::ranges::lower_bound(readings_, from.time + stretch, {}, &Reading::time);
     if (to == readings_.end()) break;

@@ -10,9 +10,7 @@ namespace convoy::local {
 // How busy a machine was during a run, whoever kept it busy, and what its host took away.
 class MachineUse {
  public:
-  // The peaks are those of any stretch of this length, or of the whole of a shorter run.
-  static constexpr Duration kStretch = 10s;
-
+  // The peaks are those of any window of the rate promise, or of the whole of a shorter run.
   struct Summary {
     double busy_cores = 0;
     double peak_busy_cores = 0;

@@ -7,9 +7,6 @@ namespace {
 
 using namespace edge_rules;
 
-// An edge's notice to the viewers, and then the time for which the new edge leaves it unsteered.
-constexpr Duration kUnsteered = kHandoverNotice + kSettlingTime;
-
 }  // namespace
 
 EdgeIndex Edges::choose_edge(Time now, ViewerId viewer, GroupKey key, double position) {
@@ -157,7 +154,8 @@ void Edges::move(Time now, Stream& stream, Group& to) {
     to.meter.add(kConnections, 1);
   }
   stream.group = &to;
-  stream.rejoins_plan = now + kUnsteered;
+  // An edge's notice to the viewers, and then the time for which the new edge leaves it unsteered.
+  stream.rejoins_plan = now + kHandoverNotice + kSettlingTime;
 }
 
 void Edges::rejoin_plan(Time now, Stream& stream) {
