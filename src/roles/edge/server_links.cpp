@@ -419,6 +419,8 @@ void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
   if (is_back) {
     server.path = network_.path(link).value_or(PathState{});
     // An edge that was deaf has lost every server, and none of their slots.
+    if (const auto found = orphaned_.find(server.entry.address); found != orphaned_.end())
+      found->second.millislots -= std::min(found->second.millislots, server.taken_millislots());
     if (orphans_fit()) short_until_ = Time::min();
     review_reserve(now);
   }

@@ -171,7 +171,8 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
   if (now < source.yields_until) return;
   const Tap& tap = source.trial.server != nullptr ? source.trial : source.active;
   const bool unanswered = tap.server != nullptr && links_.overdue(now, *tap.server);
-  if (now < source.request.deadline) {
+  // After a stall of this edge, the first frame may be waiting unread.
+  if (network_.read_until(now) < source.request.deadline) {
     if (tap.server != nullptr && !unanswered) return;
     if (unanswered) links_.doubt_sleepers(now);
     // Other edges may have filled many of those that seem to have room. Within a tick all say so.
@@ -184,7 +185,7 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
   }
   // Beside those that could not read it, only a server that is still trying has been asked.
   const bool unreadable = !source.starved_on.empty() && source.tried.size() <= 1;
-  const bool late = unanswered || (tap.server != nullptr && !source.met_no_room);
+  const bool late = unanswered || (links_.answering() > 0 && !source.met_no_room);
   const Denial denial = unreadable ? Denial{wire::RefusalReason::kNoMedia, wire::Shortage::kMedia}
                         : late     ? Denial{.cause = wire::Cause::kSlowStreamServer}
                                    : lack_of_room();
@@ -217,7 +218,6 @@ void SourcePool::take_refusal(Time now, StreamId tap, bool lacking) {
   if (source.trial.id != tap && source.started()) return;
   Tap& refused = source.trial.id == tap ? source.trial : source.active;
   if (lacking) note_starved(source, refused);
-  source.met_no_room |= !lacking;
   refused.server->streams.erase(tap);
   close_tap(refused);
   if (!source.evicted_from.empty()) {

@@ -49,7 +49,9 @@ class SourcePool : ServerLinks::Listener {
 
   SourcePool(Network& network, const EdgeDirectory& directory, const Library& library,
              Random& random, Listener& listener)
-      : links_(network, directory, library, random, *this), listener_(listener) {}
+      : network_(network),
+        links_(network, directory, library, random, *this),
+        listener_(listener) {}
 
   void open(Time now, StreamId stream, const Request& request);
   void pace(StreamId stream, const Schedule& schedule);
@@ -94,7 +96,7 @@ class SourcePool : ServerLinks::Listener {
     std::optional<Schedule> schedule;
     bool pace_owed = false;
     bool stuck = false;        // A server could not read it when it was to move.
-    bool met_no_room = false;  // While it was opening.
+    bool met_no_room = false;  // While it was opening, no server was left to ask.
 
     bool started() const { return next > request.first; }
   };
@@ -124,6 +126,7 @@ class SourcePool : ServerLinks::Listener {
   void move_some(Time now, const ServerLinks::Server& from);
   void bring_some_home(Time now, const ServerLinks::Server& from);
 
+  const Network& network_;
   ServerLinks links_;
   Listener& listener_;
   boost::unordered_flat_map<StreamId, std::unique_ptr<Source>> sources_;

@@ -372,9 +372,8 @@ Time StoreClient::expire(Time now, std::vector<Operation>& operations) {
   Time earliest = kNever;
   for (Operation& operation : operations) {
     if (!operation.done) continue;
-    // A failed save sends a victim back, so its answer must not be waiting unread. A read has a
-    // viewer waiting for a refusal.
-    if (operation.deadline < (operation.is_read ? now : read_until) + kDeadlineGrain) {
+    // A failure sends a victim back or refuses a student, so the answer must not be waiting unread.
+    if (operation.deadline < read_until + kDeadlineGrain) {
       failed_.push_back({.key = operation.key, .done = std::exchange(operation.done, nullptr)});
     } else {
       earliest = std::min(earliest, operation.deadline);

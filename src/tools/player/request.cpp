@@ -90,6 +90,11 @@ std::vector<Address> Request::silent_edges(Time asked_by) const {
 
 void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeChooser& chooser) {
   std::erase_if(attempts_, [&](const Attempt& attempt) { return expiry(attempt) <= now; });
+  // A stall has cost the promise, so a refusal gains nothing until the rest have had their time.
+  if (edge_full_ && refuse_at_ == answer_by_ &&
+      now - answer_by_ > promise::kStart - timing::kAnswerBy) {
+    refuse_at_ = now + context_.handshake_time() + timing::kHedge;
+  }
   if (next_turn(present, kept) > now) return;
   // It has just failed, and the others may be back, or accept a new token, long before it is.
   const bool last_resort = started() && dialling() == nullptr && now < began_ + timing::kGiveUp &&

@@ -30,6 +30,15 @@ TEST(Replication, AWriteWhoseAnswersWaitUnreadDoesNotFail) {
   EXPECT_TRUE(cluster.write(key(1), record(2)).quorum);
 }
 
+TEST(Replication, AReadWhoseAnswersWaitUnreadDoesNotFail) {
+  StoreCluster cluster;
+  cluster.write(key(1), record(1));
+  cluster.client_host.set_behind(true);
+  cluster.world.at(cluster.world.now() + promise::kStart,
+                   [&] { cluster.client_host.set_behind(false); });
+  EXPECT_TRUE(cluster.read(key(1)).quorum);
+}
+
 TEST(Replication, ASupersededWriteIsToldTheNewerRecord) {
   StoreCluster cluster;
   const PositionRecord newer{.places = {{1, 1, 5}}, .revision = {2, 1}};

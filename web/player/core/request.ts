@@ -13,6 +13,7 @@ import {
   OUTAGE_RETRY_MS,
   REQUEST_GAP_MS,
   SILENCE_MS,
+  START_MS,
 } from "./timing.js";
 
 // The range of `within_ms` in the protocol.
@@ -95,6 +96,10 @@ export class Request {
       if (wait.exceeds(limit)) this.giveUpOn(link);
     }
     const now = this.environment.now();
+    // A stall has cost the promise, so a refusal gains nothing until the rest have had their time.
+    const promiseLost = now - this.answerBy > START_MS - ANSWER_BY_MS;
+    if (this.edgeFull && this.refuseAt === this.answerBy && promiseLost)
+      this.refuseAt = now + routes.handshake + HEDGE_MS;
     const [edge] = this.edges;
     if (edge === undefined) return;
     const dialled = present?.edge !== edge;
