@@ -181,7 +181,7 @@ export class Session implements Environment {
   setQuality(quality: Quality): void {
     if (chosenRendition(this.lecture, quality)?.id === this.chosen?.id)
       return void (this.options.quality = quality);
-    if (!this.viewing?.outdated) this.bufferedQuality = this.quality;
+    if (!this.viewing?.buffer.outdated) this.bufferedQuality = this.quality;
     this.choose(quality);
     this.act((viewing) => viewing.refetch());
   }
@@ -307,6 +307,7 @@ export class Session implements Environment {
       lecture,
       frame,
       near: position,
+      mayStayConnected: () => !this.frugal && options.sockets.mayStayConnected(this),
       actedAt,
       speed,
       limits,
@@ -335,9 +336,7 @@ export class Session implements Environment {
 
   /** Hidden tabs get few timers, so every socket event and the sound's clock call this too. */
   tick(): void {
-    const { departures, sockets } = this.options;
-    if (this.viewing)
-      this.viewing.mayStayConnected = !this.frugal && sockets.mayStayConnected(this);
+    const { departures } = this.options;
     this.viewing?.tick();
     departures.tick(this.viewing);
     this.sharpen();
@@ -375,7 +374,11 @@ export class Session implements Environment {
     if (!stands || !this.displayed || this.closed || position >= lecture.frames)
       return this.stills.clear();
     const mayFetch = paused && !viewing?.awaitsPicture;
-    this.stills.follow(this.pictured, viewing?.outdated ? undefined : viewing?.buffer, mayFetch);
+    this.stills.follow(
+      this.pictured,
+      viewing?.buffer.outdated ? undefined : viewing?.buffer,
+      mayFetch,
+    );
   }
 
   /** Where a first viewing starts. Absent leaves that to the store. */
@@ -407,8 +410,8 @@ export class Session implements Environment {
 
   private onTrouble(trouble: Trouble): void {
     if (this.closed) return;
-    if (!trouble.retrying && this.viewing?.outdated && !this.viewing.jumping) {
-      this.viewing.outdated = false;
+    if (!trouble.retrying && this.viewing?.buffer.outdated && !this.viewing.jumping) {
+      this.viewing.buffer.outdated = false;
       this.choose(this.bufferedQuality);
     }
     this.options.onTrouble(trouble);

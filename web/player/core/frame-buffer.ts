@@ -35,6 +35,8 @@ class Clip {
  * screen's. Stopping the feed when nothing is left to forget is the caller's job, by `capacity`.
  */
 export class FrameBuffer {
+  /** Its video is of a quality that the student no longer wants. */
+  outdated = false;
   private clip = new Clip(0);
   private shelf: Clip[] = [];
 

@@ -17,6 +17,8 @@ export class Reception {
   /** Of the latest frames. */
   stream = 0;
   shared = false;
+  /** The edge asks for `seen` with each save. */
+  reportsSeen = false;
   rendition = STANDARD_RENDITION;
   /** The edge's advice on when to leave this stream. */
   waitForCompany?: number;
@@ -37,6 +39,7 @@ export class Reception {
   onAdmitted(play: Play, admitted: Message<"admitted">, link: Link): void {
     const recovery = play.reason === "recover";
     this.speed = play.speed;
+    this.reportsSeen = admitted.seen === true;
     // Companions gather before the first frame, which leaves time for these to arrive.
     if (recovery) {
       this.goOnFrom(admitted.frame);

@@ -4,9 +4,10 @@ type State =
   | "interrupted" // An edge is finding it another stream.
   | "patient victim" // Both.
   | "lost" // Its frames have stopped, and no edge is finding more.
+  | "missing" // An edge has not found the lecture, so nothing is asked while the buffer plays.
   | "gone back"; // It has left its stream, as the store has no quorum.
 
-/** What a viewing waits for from the cluster. src/tools/player/supply.h has the same states. */
+/** What a viewing waits for from the cluster. src/tools/player/supply.h lacks only "missing". */
 export class Supply {
   private state: State = "steady";
   private explainedUntil?: number;
@@ -37,8 +38,16 @@ export class Supply {
     return this.explainedUntil !== undefined;
   }
 
+  get missing(): boolean {
+    return this.state === "missing";
+  }
+
   reset(): void {
-    this.state = "steady";
+    if (!this.missing) this.state = "steady";
+  }
+
+  miss(): void {
+    this.state = "missing";
   }
 
   beginPatience(): void {
@@ -82,7 +91,7 @@ export class Supply {
 
   /** An edge feeds the viewing again. */
   regain(): void {
-    if (this.lost) this.state = this.interrupted ? "interrupted" : "steady";
+    if (this.lost || this.missing) this.state = this.interrupted ? "interrupted" : "steady";
   }
 
   /** `held` frames were at the edge before its stream server failed. */

@@ -70,6 +70,8 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   ladder?: Ladder;
   /** Frames of a paused picture that is sharper than the buffer's. */
   still?: () => FrameBuffer | undefined;
+  /** False hangs up while it is paused and has nothing to save. */
+  mayStayConnected?: () => boolean;
   onTrouble: (trouble: Trouble) => void;
 }
 
@@ -86,10 +88,6 @@ export class Viewing implements FeedListener {
   readonly ladder: Ladder;
   /** 0 until it is admitted. */
   id = 0;
-  /** False hangs up while it is paused and has nothing to save. */
-  mayStayConnected = true;
-  /** The buffer is of a quality that the student no longer wants. */
-  outdated = false;
   private readonly backoff: Backoff;
   private playingSpeed: number;
   /** Nothing is owed at a faster one, so the cluster must say yes to that first. */
@@ -104,19 +102,17 @@ export class Viewing implements FeedListener {
   /** The latest of this run. */
   private framesAt = Infinity;
   private actedAt: number;
-  /** A paused seek has had no picture, which is fetched once the place is saved. */
-  private owedPicture = false;
   /** What the student has asked for. */
-  private mode: "playing" | "paused" | "stopped" = "playing";
+  private mode:
+    | "playing"
+    | "paused"
+    | "owed picture" // A paused seek has had none, which is fetched once the place is saved.
+    | "stopped" = "playing";
   private lastSaveBy = Infinity;
   private readonly supply = new Supply();
   private readonly log = new ScreenLog();
-  /** As the latest admission asked. */
-  private reportsSeen = false;
   /** While interrupted, the frames before this one still come. */
   private heldUntil = 0;
-  /** An edge has not found the lecture, so no frames are asked for while the buffer plays. */
-  private missing = false;
 
   constructor(
     private readonly environment: Environment,
@@ -209,7 +205,7 @@ export class Viewing implements FeedListener {
 
   get resting(): boolean {
     const idle = this.paused && !this.jump && this.saver.unsettled === undefined;
-    return idle && !this.mayStayConnected;
+    return idle && this.options.mayStayConnected?.() === false;
   }
 
   get placeTrouble(): PlaceTrouble | undefined {
@@ -235,7 +231,7 @@ export class Viewing implements FeedListener {
   }
 
   resume(): void {
-    if (this.mode !== "paused") return;
+    if (!this.paused || this.stopped) return;
     this.mode = "playing";
     this.saver.press();
     this.actedAt = this.environment.now();
@@ -271,7 +267,7 @@ export class Viewing implements FeedListener {
 
   /** After the ladder's rungs have changed. As after a seek, a refusal leaves the old video playing. */
   refetch(): void {
-    this.outdated = true;
+    this.buffer.outdated = true;
     this.actedAt = this.environment.now();
     this.log.onAction(this.actedAt);
     if (this.jump && !this.booking) return this.askJump(this.jump);
@@ -364,18 +360,16 @@ export class Viewing implements FeedListener {
   }
 
   onAdmitted(play: Play, admitted: Message<"admitted">): void {
-    this.reportsSeen = admitted.seen === true;
     if (this.id === 0) this.onBegun(play, admitted);
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
     this.supply.regain();
-    this.missing = false;
     this.askAt = -Infinity;
     this.admittedAt = this.environment.now();
     this.framesAt = Infinity;
     this.grantedSpeed = play.speed;
     if (this.booking) return this.onBooked(this.booking, admitted.frame);
-    if (this.jump && this.outdated) this.buffer.clear();
+    if (this.jump && this.buffer.outdated) this.buffer.clear();
     this.buffer.continueFrom(admitted.frame);
     if (!this.jump) return;
     if (this.jump.leadIn) {
@@ -383,7 +377,7 @@ export class Viewing implements FeedListener {
       this.buffer.append(this.jump.leadIn, admitted.frame);
     }
     this.jump = undefined;
-    this.outdated = false;
+    this.buffer.outdated = false;
     this.supply.reset();
     this.place.run = "starting";
     this.playingSpeed = play.speed;
@@ -403,7 +397,7 @@ export class Viewing implements FeedListener {
     }
     if (isFinal(reason) && reason !== "replaced" && this.playsFromBuffer()) {
       this.halt();
-      this.missing = true;
+      this.supply.miss();
       this.connectAt = this.backoff.afterFailure(SAVE_INTERVAL_MS);
       return;
     }
@@ -446,7 +440,7 @@ export class Viewing implements FeedListener {
       // The place must still be saved. While slots are short, the picture can wait for the resume.
       this.waitUntil(retryAt);
       this.move(this.position, this.speed, false);
-      this.owedPicture = reason !== "no_slot" && reason !== "no_media";
+      if (reason !== "no_slot" && reason !== "no_media") this.owePicture();
     } else if (retrying) {
       if (this.jump.need === "optional") this.jump.need = "needed";
       this.jump.stage = books(this.jump) ? "booking refused" : "refused";
@@ -507,7 +501,7 @@ export class Viewing implements FeedListener {
     if (this.supply.lost) this.framesAt = -Infinity;
     this.supply.regain();
     if (jump && (jump.target !== playhead.position || jump.speed !== this.playingSpeed)) return;
-    if (jump && this.outdated) return;
+    if (jump && this.buffer.outdated) return;
     this.feed.withdraw();
     this.jump = undefined;
     if (jump && !this.paused) this.runScreen();
@@ -591,6 +585,10 @@ export class Viewing implements FeedListener {
     this.supply.goBack();
   }
 
+  private owePicture(): void {
+    if (this.mode === "paused") this.mode = "owed picture";
+  }
+
   private stopAtPicture(): void {
     if ((!this.jump || this.playhead.running) && !this.ended) this.place.stopAtPicture();
     this.followScreen();
@@ -648,9 +646,9 @@ export class Viewing implements FeedListener {
     const need = this.supply.interrupted ? "owed" : "needed";
     const jump: Move = { target, speed, need: optional ? "optional" : need };
     this.playhead.hold();
-    this.owedPicture = false;
+    if (this.mode === "owed picture") this.mode = "paused";
     if (target >= this.options.lecture.frames) this.mode = "paused";
-    if ((this.id === 0 || this.outdated) && !this.paused) return this.askJump(jump);
+    if ((this.id === 0 || this.buffer.outdated) && !this.paused) return this.askJump(jump);
     this.beginJump(jump);
   }
 
@@ -672,7 +670,7 @@ export class Viewing implements FeedListener {
    */
   private frameToBook({ target, speed, need }: Move): number | undefined {
     const end = this.buffer.endFrom(target, RESERVE_MS / nominalPeriod(speed));
-    if (this.paused || this.missing) return undefined;
+    if (this.paused || this.supply.missing) return undefined;
     if (end === undefined || end >= this.options.lecture.frames) return undefined;
     if (speed > this.grantedSpeed) return end;
     // A victim is owed a stream.
@@ -744,7 +742,9 @@ export class Viewing implements FeedListener {
     const fresh = this.paused ? ladder.forStill(now, frame) : quick;
     const slow = ladder.widthOf(fresh) > ladder.widthOf(quick);
     const held =
-      this.paused || this.outdated || frame === undefined ? undefined : this.goOn(frame, speed);
+      this.paused || this.buffer.outdated || frame === undefined
+        ? undefined
+        : this.goOn(frame, speed);
     const keeps = held && ladder.widthOf(held.rendition) >= ladder.widthOf(fresh);
     const { rendition, leadIn } = keeps ? held : { rendition: fresh, leadIn: undefined };
     this.jump = { ...jump, leadIn, slow, stage: "asking", due: Infinity };
@@ -841,10 +841,10 @@ export class Viewing implements FeedListener {
   }
 
   private keepFed(): void {
-    if (this.missing && this.playsFromBuffer()) return;
+    if (this.supply.missing && this.playsFromBuffer()) return;
     if (this.supply.lost) return this.feed.asking ? undefined : this.recover();
-    if (this.owedPicture && this.saver.unsettled === undefined) {
-      this.owedPicture = false;
+    if (this.mode === "owed picture" && this.saver.unsettled === undefined) {
+      this.mode = "paused";
       return this.seek(this.position);
     }
     const order = afterProgress(this.bufferState(this.playhead.position));
@@ -877,7 +877,7 @@ export class Viewing implements FeedListener {
     const retryAt = this.backoff.afterFailure(retry);
     const { position: target, speed } = this;
     if (this.jump) this.jump.need = this.jump.need === "optional" ? "needed" : this.jump.need;
-    else if (this.paused) this.owedPicture = true;
+    else if (this.paused) this.owePicture();
     else this.jump = { target, speed, need: "owed", stage: "refused", due: retryAt };
     this.waitUntil(retryAt);
   }
@@ -922,7 +922,11 @@ export class Viewing implements FeedListener {
       // A ticket that comes after a pause is of no use, and the next page reads the last save.
       const needsTicket = save.claim && this.options.isBehind?.(save.from);
       const awaited = this.place.gated || needsTicket || this.stopped || undefined;
-      this.feed.save({ ...save, awaited, seen: this.reportsSeen ? this.log.take() : undefined });
+      this.feed.save({
+        ...save,
+        awaited,
+        seen: this.feed.reception.reportsSeen ? this.log.take() : undefined,
+      });
     } else if (
       !this.feed.asking &&
       (this.jump || !this.supply.lost || this.connectAt < this.askAt)
