@@ -9,7 +9,6 @@ namespace convoy {
 namespace {
 
 using wire::Cause;
-using wire::PlayReason;
 using wire::RefusalReason;
 
 constexpr std::size_t kConnectionsPerStudent = 16;
@@ -153,7 +152,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   // It was written before the admission, so nothing limits how long it has been on its way.
   if (auto& save = viewer.request->play.save) save->pressed_ago.reset();
   viewer.request->play.switching =
-      play.switching && play.reason != PlayReason::kHandover && viewer.seat.stream() != nullptr;
+      play.switching && !is_handover(viewer.request->intent) && viewer.seat.stream() != nullptr;
   if (const auto denial = check_at_door(now, viewer, play)) return refuse(now, viewer, *denial);
   judge(now, viewer);
   const Shedding::Fate fate = shedding_.fate_of(now, viewer);
@@ -206,7 +205,7 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
   if (!lecture || !viewer.grant.finds_open(play.lecture, *lecture))
     return Denial{RefusalReason::kNotFound};
   // Another edge may still reach the stream servers that this one has lost.
-  if (play.feed && table_.sources().links().answering() == 0)
+  if (wants_frames(viewer.request->intent) && table_.sources().links().answering() == 0)
     return Denial{.cause = Cause::kNoStreamServer};
   if (!viewer.place.held() && directory_.turns_newcomers_away())
     return Denial{.cause = Cause::kDraining};
@@ -215,7 +214,8 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
     return Denial{.cause = Cause::kDraining};
   }
   if (!viewer.place.held() && admission_.places_taken() >= directory_.crowded_from() &&
-      viewer.conduct.decline_.declines(play)) {
+      !play.pass.empty() &&
+      viewer.conduct.decline_.declines(viewer.request->intent, viewer.request->origin)) {
     return Denial{RefusalReason::kEdgeFull};
   }
   if (!viewer.group) viewer.group = {play.lecture, play.speed};
@@ -228,7 +228,7 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
 void Connections::serve(Time now, Viewer& viewer) {
   const wire::Play play = viewer.request->play;
   const bool recovers = viewer.request->intent == Intent::kRecovery;
-  if (play.feed && !recovers) return plays_.place(now, viewer);
+  if (wants_frames(viewer.request->intent) && !recovers) return plays_.place(now, viewer);
   const bool past_end = *play.frame >= viewer.request->lecture.frames;
   admit(now, viewer, {});
   if (recovers && past_end) sender_.tell(now, viewer, wire::Ended{});
@@ -249,13 +249,13 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
   viewer.group = request.group();
   viewer.lecture = request.lecture;
   if (request.needs_place()) admission_.hold_place(viewer, request);
-  if (play.feed) waiting_list_.remove(viewer.link);
+  if (wants_frames(request.intent)) waiting_list_.remove(viewer.link);
   viewer.told.forget_server();
   viewer.told.forget_company();
   const std::uint64_t viewing = saving_.on_admitted(now, viewer, request);
   ++stats_.admitted;
   if (now - request.arrived > kSlowAdmission) ++stats_.slow_admissions;
-  if (request.stream != nullptr && play.reason != PlayReason::kHandover) {
+  if (request.stream != nullptr && !is_handover(request.intent)) {
     stats_.first_frames.add(now - request.arrived + due_in);
   }
   viewer.path.begin_run(play);
@@ -267,7 +267,7 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
                               .due_in = due_in,
                               .pass = entitlements_.on_admitted(now, viewer, request),
                               .stamp = play.reports ? wire::stamp_of(now) : 0,
-                              .standby = play.feed && asks_for_standbys(),
+                              .standby = wants_frames(request.intent) && asks_for_standbys(),
                               .seen = sender_.observer() != nullptr});
   routes_.send_if_owed(now, viewer);
 }
@@ -279,11 +279,11 @@ void Connections::refuse(Time now, Viewer& viewer, const Denial& denial) {
   if (!is_final(reason)) ++stats_.refused;
   stats_.refused_for.add(short_of);
   stats_.denied_for.add(cause);
-  const bool goes_on = request.play.reason == PlayReason::kRecover || request.play.after_failure;
-  if (goes_on && request.play.feed && !is_final(reason)) ++stats_.unfed;
+  const bool goes_on = request.origin == Origin::kFailure && wants_frames(request.intent);
+  if (goes_on && !is_final(reason)) ++stats_.unfed;
   // One who is turned away at the door has not shown their pass yet.
   const bool victim = request.demand == Demand::kOwed || viewer.referral.made() ||
-                      (short_of == Shortage::kNone && request.play.reason == PlayReason::kRecover);
+                      (short_of == Shortage::kNone && request.intent == Intent::kRecovery);
   const bool soon = victim || viewer.conduct.decline_.hastens_retry(reason, short_of);
   const Duration soonest = std::max(soon ? promise::kVictimRetry : kNewRetry,
                                     waiting_[request.demand] * edge_rules::kBetweenRetries);

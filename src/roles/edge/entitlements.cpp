@@ -7,8 +7,6 @@
 namespace convoy {
 namespace {
 
-using wire::PlayReason;
-
 // A viewer who has a stream to themselves only swaps it for another, and one who changes to a
 // smaller rendition would otherwise stall.
 bool only_swaps(const Viewer& viewer) {
@@ -42,8 +40,9 @@ void Entitlements::read_pass(Duration clock, Viewer& viewer) const {
 }
 
 Demand Entitlements::judge(Time now, Viewer& viewer, std::span<Viewer* const> connections) const {
-  const wire::Play& play = viewer.request->play;
-  if (play.reason == PlayReason::kStart) return Demand::kNew;
+  Viewer::Request& request = *viewer.request;
+  const wire::Play& play = request.play;
+  if (request.origin == Origin::kStart) return Demand::kNew;
   const Duration clock = servers_.cluster_clock(now);
   read_pass(clock, viewer);
   std::optional<Pass>& pass = viewer.place.pass_;
@@ -52,7 +51,7 @@ Demand Entitlements::judge(Time now, Viewer& viewer, std::span<Viewer* const> co
   const auto keeps_pass = [&](const Viewer* other) {
     return is_rival(*other, viewer) &&
            (other->place.viewing_ != play.viewing || other->place.request_ >= play.request ||
-            play.reason == PlayReason::kHandover);
+            is_handover(request.intent));
   };
   if (std::ranges::any_of(connections, keeps_pass)) {
     // One who holds a place would be given a pass of their own for it.
@@ -60,7 +59,6 @@ Demand Entitlements::judge(Time now, Viewer& viewer, std::span<Viewer* const> co
     return Demand::kNew;
   }
   if (!pass) return Demand::kNew;
-  Viewer::Request& request = *viewer.request;
   request.covered = play.frame && pass->covers(clock, *play.frame);
   if (request.intent == Intent::kPausedHandover || only_swaps(viewer)) return Demand::kOwed;
   return request.covered && !is_action(request.intent) ? Demand::kOwed : Demand::kNew;
@@ -71,8 +69,8 @@ std::string Entitlements::on_admitted(Time now, Viewer& viewer,
   Viewer::Place& place = viewer.place;
   place.viewing_ = viewer.writer->viewing();
   place.request_ = request.play.request;
-  if (!request.play.feed) return {};
-  if (request.play.reason == PlayReason::kStart) place.pass_.reset();
+  if (!wants_frames(request.intent)) return {};
+  if (request.origin == Origin::kStart) place.pass_.reset();
   // New demand that is admitted before it has a slot is owed nothing until frames flow.
   place.demand_ = request.stream != nullptr || request.promised ? Demand::kOwed : request.demand;
   if (place.demand_ == Demand::kNew) return {};

@@ -29,6 +29,23 @@ inline Intent intent_of(const wire::Play& play) {
   return play.reason == PlayReason::kSeek && play.after_failure ? Intent::kRetry : Intent::kJump;
 }
 
+// What has led to a play, whatever it asks for.
+enum class Origin : std::uint8_t { kStart, kViewing, kFailure };
+
+inline Origin origin_of(const wire::Play& play) {
+  if (play.reason == wire::PlayReason::kStart) return Origin::kStart;
+  const bool failed = play.reason == wire::PlayReason::kRecover || play.after_failure;
+  return failed ? Origin::kFailure : Origin::kViewing;
+}
+
+constexpr bool wants_frames(Intent intent) {
+  return intent != Intent::kPausedHandover && intent != Intent::kSaving;
+}
+
+constexpr bool is_handover(Intent intent) {
+  return intent == Intent::kHandover || intent == Intent::kPausedHandover;
+}
+
 constexpr bool is_action(Intent intent) {
   return intent == Intent::kJump || intent == Intent::kBooking;
 }

@@ -4,6 +4,7 @@
 
 #include "base/core/invariant.h"
 #include "protocol/positions/revise.h"
+#include "roles/edge/intent.h"
 
 namespace convoy {
 namespace {
@@ -41,8 +42,8 @@ PositionWriter::PositionWriter(Time now, PositionStore& store, Random& random, P
 }
 
 void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> saved) {
-  in_haste_ = play.reason == wire::PlayReason::kRecover && play.save;
-  if (play.reason != wire::PlayReason::kStart) return;
+  in_haste_ = intent_of(play) == Intent::kRecovery && play.save;
+  if (origin_of(play) != Origin::kStart) return;
   began_at_ = saved ? saved : play.frame;
   default_client_ = began_at_.value_or(0);
 }

@@ -4,7 +4,6 @@
 
 namespace convoy {
 
-using wire::PlayReason;
 using wire::RefusalReason;
 
 void Saving::read_saved_position(Time now, Viewer& viewer) {
@@ -30,7 +29,7 @@ void Saving::read_saved_position(Time now, Viewer& viewer) {
 
 std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Request& request) {
   const wire::Play& play = request.play;
-  const bool starts = play.reason == PlayReason::kStart;
+  const bool starts = request.origin == Origin::kStart;
   std::uint64_t id = starts ? play.device : play.viewing;
   if (id == 0) id = 1 + random_below(random_, wire::kLargestInteger);
   if (starts || !viewer.writer || id != viewer.writer->viewing()) {

@@ -38,10 +38,9 @@ class FloodGuard {
 // back on. One who has none asks again on this one, so they are declined once and told to ask soon.
 class SeekDecline {
  public:
-  bool declines(const wire::Play& play) {
-    const bool seeks_in = play.feed && play.reason == wire::PlayReason::kSeek &&
-                          !play.after_failure && !play.pass.empty();
-    return seeks_in && !std::exchange(declined_, true);
+  bool declines(Intent intent, Origin origin) {
+    const bool seeks = is_action(intent) || intent == Intent::kRefill;
+    return seeks && origin == Origin::kViewing && !std::exchange(declined_, true);
   }
   bool hastens_retry(wire::RefusalReason reason, wire::Shortage short_of) const {
     return declined_ && reason == wire::RefusalReason::kEdgeFull &&
@@ -82,6 +81,7 @@ struct Viewer {
     wire::Play play;
     Time arrived;
     Intent intent = intent_of(play);
+    Origin origin = origin_of(play);
     SharedStream* stream = nullptr;  // Opening for it. Null while the saved position is read.
     std::optional<Frame> saved;      // What that read found.
     Demand demand = Demand::kNew;

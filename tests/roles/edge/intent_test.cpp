@@ -26,5 +26,12 @@ TEST(Intent, IgnoresFieldsThatDoNotGoWithTheReason) {
   EXPECT_EQ(intent_of({.reason = kHandover, .patience = 5s}), Intent::kHandover);
 }
 
+TEST(Origin, IsApartFromWhatIsAsked) {
+  EXPECT_EQ(origin_of({.reason = kStart, .feed = false, .after_failure = true}), Origin::kStart);
+  EXPECT_EQ(origin_of({.reason = kHandover}), Origin::kViewing);
+  EXPECT_EQ(origin_of({.reason = kSeek, .after_failure = true, .patience = 5s}), Origin::kFailure);
+  EXPECT_EQ(origin_of({.reason = kRecover}), Origin::kFailure);
+}
+
 }  // namespace
 }  // namespace convoy
