@@ -170,8 +170,8 @@ def admissions_resumed(until: float, stage: Stage, viewers: list[Findings]) -> l
 def expired_players_backed_off(stage: Stage, _: list[Findings]) -> list[Violation]:
     found, fault = Findings("expired"), stage.history.faults[0]
     failed, victims = fault.time, 0
-    players = rows_by_student(stage.cluster.folder / "expiring.csv", 0, 1)
-    for student, rows in players.items():
+    waves = (rows_by_student(p, 0, 1) for p in stage.cluster.folder.glob("expiring-*/record.csv"))
+    for student, rows in (player for wave in waves for player in wave.items()):
         events = [event for event in parse(rows) if event.time < stage.history.end]
         edges = [e.values[0] for e in events if e.kind == "served_by" and e.time < failed]
         if edges and edges[-1] not in fault.edges:

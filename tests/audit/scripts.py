@@ -11,7 +11,8 @@ from faults import CUTS, GAP, OUTAGE, fail, fail_carrier, kill, restart
 from stage import Stage
 from traffic import CLASS_LECTURE, CLASS_START, SETTLED, Row, write_trace
 
-TOKENS_EXPIRE = 6  # Before any of their players dials a standby, which would outlive its token.
+TOKENS_LAST = 4  # They expire before their players dial a standby, which would outlive them.
+WAVES = (0, 2.75, 5.5)  # Edges take arrivals in turns, so only these spread as the class does.
 CLOCK_JUMPS = (1800, -86400)  # Further ahead, and the viewers' tokens would rightly have expired.
 
 
@@ -241,23 +242,25 @@ def early_companion(stage: Stage) -> None:
     stage.begin(awkward.silent_companion, stage.carrier("edge"))
 
 
-def replay_with_expiring_tokens(stage: Stage) -> None:
+def replay_with_expiring_tokens(stage: Stage, first: float) -> None:
     """The load's tokens last until an hour after its end, by a wall clock that is set back here."""
-    folder, behind = stage.cluster.folder, round(3600 + stage.history.end - TOKENS_EXPIRE)
-    times = (2 + number / 60 for number in range(150))
+    (folder := stage.cluster.folder / f"expiring-{first}").mkdir()
+    behind = round(3600 + stage.history.end - first - TOKENS_LAST)
+    times = (first + number / 20 for number in range(50))
     rows: list[Row] = [(t, f"x{t:.2f}", "play", CLASS_LECTURE, f"{CLASS_START + t}") for t in times]
-    write_trace(folder / "expiring-trace.csv", rows)
-    machine.set_wall_clock(folder / "load.clock", -behind)
+    write_trace(folder / "trace.csv", rows)
+    machine.set_wall_clock(folder / "clock", -behind)
     stage.replay(
-        folder / "expiring-trace.csv",
-        folder / "expiring.csv",
+        folder / "trace.csv",
+        folder / "record.csv",
         f"--start={stage.start - behind:.3f}",
-        environment=machine.with_wall_clock(folder / "load.clock"),
+        environment=machine.with_wall_clock(folder / "clock"),
     )
 
 
 def resume(stage: Stage) -> None:
-    replay_with_expiring_tokens(stage)
+    for first in WAVES:
+        replay_with_expiring_tokens(stage, first)
     stage.at(10)
     edge = stage.carrier("edge")
     for client in (resuming.failed_starts, resuming.repeated_continues, resuming.seeks_at_the_end):
