@@ -1,5 +1,8 @@
 """The ways in which a scenario fails a node and brings it back."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 import machine
 from stage import Stage
 from traffic import SETTLED
@@ -51,6 +54,19 @@ def fail(stage: Stage, how: str, node: str, second: float, remark: str = "") -> 
 def fail_carrier(stage: Stage, how: str, role: str, second: float, remark: str = "") -> None:
     stage.at(second - (how in CUTS) + RECORD_LAG)
     fail(stage, how, stage.carrier(role), second, remark)
+
+
+@contextmanager
+def quorum_lost(stage: Stage) -> Iterator[None]:
+    stage.cluster.kill("store-1", "store-2")
+    stage.cluster.reap("store-1", "store-2")
+    lost = stage.now()
+    stage.note("two replicas killed")
+    yield
+    stage.history.without_quorum.append((lost, stage.now()))
+    stage.cluster.start("store-1", "store-2")
+    stage.cluster.await_ready("store-1", "store-2")
+    stage.note("the quorum is back")
 
 
 def fault_times(count: int) -> list[int]:

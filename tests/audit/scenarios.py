@@ -94,6 +94,11 @@ def in_turn(*faults: tuple[str, str], **more: Any) -> Scenario:
     return Scenario(SETTLED + len(faults) * GAP, partial(fail_carriers, list(faults)), **more)
 
 
+def letting_go(script: Callable[[Stage], None]) -> Scenario:
+    check, healing = shortage.check_shedding, shortage.room_is_given_out
+    return Scenario(shortage.DEPARTURES[1] + 2, script, lone_edge, check=check, healing=healing)
+
+
 def in_zones(
     turns: int, script: Callable[[Stage], None], *changes: Callable[[Traffic], None], **more: Any
 ) -> Scenario:
@@ -156,13 +161,8 @@ SCENARIOS = {
         50, shortage.reserve, lasting_surge, check=partial(checks.were_refused, "no_slot")
     ),
     "shedding": Scenario(48, shortage.squeeze, check=shortage.check_shedding),
-    "letting-go": Scenario(
-        shortage.DEPARTURES[1] + 2,
-        shortage.squeeze,
-        lone_edge,
-        check=shortage.check_shedding,
-        healing=shortage.room_is_given_out,
-    ),
+    "letting-go": letting_go(shortage.squeeze),
+    "letting-go-unsaved": letting_go(shortage.squeeze_without_quorum),
     "tickets": Scenario(42, ownership.tickets),
     "restore": Scenario(
         30, keeping.restore_under_load, afterwards=keeping.restore_after_a_disaster

@@ -7,7 +7,7 @@ import awkward
 import machine
 import resuming
 from cluster import Cluster, address_of
-from faults import CUTS, GAP, OUTAGE, fail, fail_carrier, kill, restart
+from faults import CUTS, GAP, OUTAGE, fail, fail_carrier, kill, quorum_lost, restart
 from stage import Stage
 from traffic import CLASS_LECTURE, CLASS_START, SETTLED, Row, write_trace
 
@@ -143,16 +143,9 @@ def full_disk(stage: Stage) -> None:
 
 def without_quorum(stage: Stage, role: str) -> None:
     stage.at(SETTLED)
-    stage.cluster.kill("store-1", "store-2")
-    stage.cluster.reap("store-1", "store-2")
-    lost = stage.now()
-    stage.note("two replicas killed")
-    fail_carrier(stage, "kill", role, SETTLED + 3, " without a quorum")
-    stage.at(SETTLED + 10)
-    stage.history.without_quorum.append((lost, stage.now()))
-    stage.cluster.start("store-1", "store-2")
-    stage.cluster.await_ready("store-1", "store-2")
-    stage.note("the quorum is back")
+    with quorum_lost(stage):
+        fail_carrier(stage, "kill", role, SETTLED + 3, " without a quorum")
+        stage.at(SETTLED + 10)
 
 
 def devices(stage: Stage) -> None:

@@ -7,7 +7,7 @@ from bare import Viewer, require
 from checks import unless
 from cluster import address_of
 from crowd import check_caps
-from faults import GAP, RECORD_LAG, fail_carrier
+from faults import GAP, RECORD_LAG, fail_carrier, quorum_lost
 from findings import Findings, Violation
 from links import cut_from_viewers
 from rate import WINDOW
@@ -74,6 +74,14 @@ def squeeze(stage: Stage) -> None:
     stage.history.slots = None  # Streams whose frames queue seem to outlive their slots.
     machine.cap(LINK_LEFT * rate)
     stage.note(f"{edge} sent {rate * 8e-6:.1f} Mbit/s, and may now send half")
+
+
+def squeeze_without_quorum(stage: Stage) -> None:
+    """No node that feeds a viewer fails, so nobody may be sent back."""
+    squeeze(stage)
+    stage.at(SQUEEZE + 2)
+    with quorum_lost(stage):
+        stage.at(SQUEEZE + 7)
 
 
 def set_aside(viewer: Findings, until: float) -> int:
