@@ -65,3 +65,38 @@ On made-up logs of 200 machines with 279,000 stalls, 10,000 violations took 64 s
 The question: once the door no longer refuses on a stale mark, do 90,000 viewers outlast the cut of their largest zone at real distances?
 One machine cannot say, for the reasons under the first question above. The smallest cluster that leaves machines half idle has 1,500 students on each of 60 generators,
 and 64 edges, of which the 35 that survive then hold about 2,300 viewers each. With 20 machines for 200 stream servers and five for the store, that is 149 of three cores.
+
+**It did not pass.** The verdict is "no result", as explained violations touch 7.8% of the near viewers. It would otherwise have failed.
+It ran once, at bf2442e1, for 170 core-hours. Six generators stood 40 ms further off, with 0.5% loss each way. The MTU was 60,000.
+A first start of the load came after its start time, so no player ran, and we started it again on the same idle cluster.
+
+```sh
+convoy workload release-night --seed 9402 --until 900 > night.csv
+convoy sim --trace night.csv --from 300 --to 900 --zones 3 --students 45,30,25 --edges 64 --json > sim.json
+TLS=1 scripts/hosts/bundle.sh hosts night.csv dist/bundle edge.link_mbit_s=1000 stream.link_mbit_s=1000 stream.slots=470
+scripts/hosts/merge.sh dist/results --failed-zone a --from 300 --to 900 --sim sim.json
+```
+
+The cut came at 566 s. It took 29 edges, 70 stream servers, two replicas, the director and a member of etcd.
+Its 30,778 victims went on within 1.97 s, and none went back. No near start was late in those seconds, and none was refused, so the door's fix held.
+
+| | Near players | Of those, unexplained | Distant players |
+|---|---|---|---|
+| Students | 92,929 | | 10,322 |
+| Rate violations | 46,309 | 1,101 | 1,917 |
+| Late starts | 348 | 57 | 23 |
+| Late or missing saves | 9 | 0 | 0 |
+| Wrong frames, in 1.3 billion | 0 | 0 | 0 |
+
+The median machine was 36% busy, so this run was sized as intended. But 20 machines lost over a tenth of their time to their hosts.
+A stream servers' machine lost 54%, a generator 52% and an edge 34%. Those three were on the path of 90% of the near violations, and of 1,055 of the 1,158 unexplained ones.
+All nine faults of saving were on that generator.
+
+What Convoy caused, or did not prevent:
+
+- **Promise 5 broke** on the busiest old lecture for three minutes after the cut, with 18.8% streams against a bound of 16.2% at worst. The networks were listed, and the edges small.
+- Two starts were refused `slow_stream_server`, at 121 and 145 s. Several paths from a stall to a refusal have been mended since, which no run on separate machines has confirmed.
+- Edges went on opening streams on the machine that stalled all night, although others had room.
+- Only 3,360 of 10,166 offered handovers were completed.
+
+We ran neither night again. No change to Convoy helps a generator that loses half its time, so another run would mostly have drawn other machines.
