@@ -17,11 +17,11 @@ We listed every name with its uses, and asked whether one figure would have to c
 
 | Change | Names fewer | Examples |
 |---|---|---|
-| One name for one meaning | 26 | A repeated complaint in the log (3 names and a bare number), a stall of the loop (4), the director's round (4), the store's retry (4), the studio's look for work (3) |
+| One name for one meaning | 25 | A repeated complaint in the log (3 names and a bare number), a stall of the loop (4), the director's round (4), the store's retry (4), the studio's look for work (3) |
 | A second name for a promise's figure is dropped | 3 | `kTimeToMove` was `kRecovery` |
 | A figure that follows from another is worked out at its one use | 8 | A lease is renewed after a fifth of its life. Two of these were derived already, so only the count gains |
 
-Other work added one meanwhile. Two values changed: the store's bulk reads retry after 50 ms, not 100, and the dashboard forgets an edge's streams after 2.5 s, not 3.
+Two values changed: the store's bulk reads retry after 50 ms, not 100, and the dashboard forgets an edge's streams after 2.5 s, not 3.
 
 ## What stays
 
