@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "roles/edge/intent.h"
+
 namespace convoy {
 namespace {
 
@@ -21,7 +23,7 @@ void PathReports::begin_run(const wire::Play& play) {
   measured_ = Time::min();
   led_in_to_ = play.lead_in ? std::nullopt : play.frame;
   // Their holds came before the play. A recovery's follow it, numbered from its own first frame.
-  if (play.switching || play.reason == wire::PlayReason::kHandover) return;
+  if (play.switching || is_handover(intent_of(play))) return;
   brake_.clear();
   lagging_until_ = Time::min();
 }

@@ -120,7 +120,7 @@ void Plays::admit_patient(Time now, Viewer& viewer) {
   const wire::Play play = viewer.request->play;
   const StreamId except = stream_given_up(viewer);
   if (!answers_.confirm(now, viewer)) return;
-  viewer.request->promised = play.book;
+  viewer.request->promised = viewer.request->intent == Intent::kBooking;
   viewer.request->stream = nullptr;
   SharedStream* left = way_back(now, viewer);
   keep_way_back(now, viewer);
@@ -282,6 +282,14 @@ std::size_t Plays::free_slots(const Copies& copies) const {
          stream_link::millislots_for(copies.lecture, copies.speed);
 }
 
+// Companions were promised one slot between them, so the free ones must do for all.
+std::size_t Plays::least_audience(const Spot& spot, const Copies& copies) const {
+  const Frame reach = frames_in(kCompanionReach, spot.group.speed);
+  const auto end = parked_.lower_bound({spot.group, spot.frame + reach});
+  return 1 + std::distance(parked_.lower_bound(spot), end) /
+                 std::max<std::size_t>(free_slots(copies), 1);
+}
+
 bool Plays::may_gather(const Copies& copies) const {
   return table_.debt().may_gather(copies) || free_slots(copies) == 0;
 }
@@ -309,9 +317,7 @@ void Plays::open_for(Time now, Viewer& viewer, Frame frame) {
   // The stream would pass these before their next look.
   const auto end = parked_.lower_bound({group, frame + frames_in(kCompanionReach, group.speed)});
   auto next = parked_.lower_bound({group, frame});
-  // They were promised one slot between them, so the free ones must do for all.
-  const std::size_t least =
-      1 + std::distance(next, end) / std::max<std::size_t>(free_slots(copies_of(now, stream)), 1);
+  const std::size_t least = least_audience({group, frame}, copies_of(now, stream));
   while (next != end && (stream.audience_size() < least || may_gather(copies_of(now, stream)))) {
     Viewer& companion = *(next++)->second.viewer;
     if (*companion.patience.parked_at_ - frame <=
@@ -345,8 +351,12 @@ void Plays::look_again(Time now, Viewer& viewer) {
   if (&rearmost == &viewer && may_gather({viewer.lecture, speed, if_last_moment})) return;
   // Starting early puts the key frames at another moment, so it tries until the link has one free.
   for (Viewer* starter : {&rearmost, &viewer}) {
-    const Copies if_now{viewer.lecture, speed, static_cast<double>(*starter->patience.parked_at_)};
-    if (table_.debt().at_key_frames(if_now) < promise::kLateFrame || free_slots(if_now) <= 1)
+    const Frame from = *starter->patience.parked_at_;
+    Copies if_now{viewer.lecture, speed, static_cast<double>(from)};
+    // Counting the companions takes long, so first one viewer must fit.
+    if (table_.debt().has_gap_for(if_now))
+      if_now.viewers = least_audience({*viewer.group, from}, if_now);
+    if (table_.debt().has_gap_for(if_now) || free_slots(if_now) <= 1)
       return open_for(now, *starter, unpark(*starter));
   }
   looks_.bring_forward(parked_.at(spot_of(viewer)).next_look, now + kCountEvery, spot_of(viewer));

@@ -74,6 +74,8 @@ class Plays {
   bool join_passing_stream(Time now, Viewer& viewer);
   // For more streams like theirs.
   std::size_t free_slots(const Copies& copies) const;
+  // Of the parked viewers, for a stream that begins there.
+  std::size_t least_audience(const Spot& spot, const Copies& copies) const;
   bool may_gather(const Copies& copies) const;
   void gather(Time now, Viewer& viewer, SharedStream& stream, Frame frame);
   Frame unpark(Viewer& viewer);

@@ -71,6 +71,15 @@ bool LinkDebt::may_gather(const Copies& copies) const {
                                                               to_seconds(promise::kCoveredDelay));
 }
 
+bool LinkDebt::has_gap_for(const Copies& copies) const {
+  if (!counts(copies)) return true;
+  const Time own = due(copies, 0);
+  const auto next = key_frames_.upper_bound(own);
+  return at_key_frames(copies) < promise::kLateFrame &&
+         (next == key_frames_.end() ||
+          own + time_for(copies.key_frame_bytes()) - next->first < promise::kLateFrame);
+}
+
 Duration LinkDebt::at_key_frames(const Copies& copies) const {
   if (!counts(copies)) return {};
   const Time own = due(copies, 0);

@@ -45,6 +45,8 @@ class LinkDebt {
   // Whether more key frames may be brought to that moment by choice. It leaves room for those that
   // drift by, so the fuller the link, the fewer.
   bool may_gather(const Copies& copies) const;
+  // Their next key frames would neither wait for others nor hold them up.
+  bool has_gap_for(const Copies& copies) const;
   Duration time_for(double bytes) const { return from_seconds(bytes / spare_rate()); }
 
  private:

@@ -410,6 +410,30 @@ TEST_F(AdmittingToAFullCluster, AClassOnASlideThatLeavesItsBuffersTogetherKeepsT
   EXPECT_LT(worst_drift(), 0.05);
 }
 
+class LeavingBuffersOnASlide : public AdmittingToAFullCluster,
+                               public ::testing::WithParamInterface<int> {};
+
+TEST_P(LeavingBuffersOnASlide, KeepsTheRateInAFullCluster) {
+  Random random(GetParam());
+  const auto size = static_cast<Frame>(50 + random_below(random, 51));
+  const auto spread = static_cast<Frame>(random_below(random, 51));
+  const Duration patience = random_between(random, 5s, 9s);
+  for (Frame i = 0; i < size; ++i) {
+    book_slide(500 + i * spread / size, patience - i * 10ms);
+    world.run_for(10ms);
+  }
+  world.run_for(1s);
+  ASSERT_EQ(edge->stats().fed_viewers, size);
+  for (Frame i = 0; i < 25; ++i) play(i * 2000);
+  world.run_for(1s);
+  ASSERT_GT(edge->stats().refused_for.of(Shortage::kSlots), 0U);
+  world.run_for(30s);
+  EXPECT_EQ(edge->stats().detached, 0U);
+  EXPECT_LT(worst_drift(), 0.05);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LeavingBuffersOnASlide, ::testing::Range(0, 32));
+
 // A distant player gives its edge little time.
 TEST_F(Admitting, AFirstFrameThatMissesThePlayersDeadlineIsNoLackOfSlots) {
   start(1);
