@@ -71,6 +71,9 @@ class Connection {
 
   // While few packets are in flight, TCP's wait before it sends one again does not double.
   virtual void retry_evenly() = 0;
+  // For just before a write. Spares a distant link BBR's next pause, and returns when to call
+  // again.
+  virtual Time put_off_pause(Time now) = 0;
 
   // Aborts the connection after this long, unless it is set again or cleared.
   virtual void set_timeout(Duration timeout) = 0;

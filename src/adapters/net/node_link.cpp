@@ -127,6 +127,8 @@ class NodeLink : public Link {
   }
 
   void write_message(Encoding /*encoding*/, Bytes message) override {
+    if (const Time now = EventLoop::now(); now >= put_off_pause_at_)
+      put_off_pause_at_ = connection().put_off_pause(now);
     Prefix length;
     length.push_big_endian(message->size(), kLengthBytes);
     connection().write(length, std::move(message));
@@ -139,6 +141,7 @@ class NodeLink : public Link {
   LinkHandler& owner_;
   std::string request_;
   std::string nonces_;  // The acceptor's, then the dialler's.
+  Time put_off_pause_at_ = Time::min();
 };
 
 class VideoLink final : public NodeLink {

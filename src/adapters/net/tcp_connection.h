@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "adapters/net/address_race.h"
+#include "adapters/net/bbr.h"
 #include "adapters/net/connection.h"
 #include "adapters/net/handshake_pool.h"
 #include "adapters/net/kept_input.h"
@@ -103,6 +104,7 @@ class TcpConnection final : public Connection,
     return outbox_.size() + (channel_ ? channel_->unsent_bytes() : 0);
   }
   void retry_evenly() override { net::retry_evenly(socket_); }
+  Time put_off_pause(Time now) override { return net::put_off_pause(now, socket_); }
   void set_timeout(Duration timeout) override;
   void clear_timeout() override { timer_.reset(); }
   void trust() override;
