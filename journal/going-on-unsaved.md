@@ -22,6 +22,7 @@ With a quorum nothing changes. Without one, an explained stall ends by going on 
 - Having the edge answer with tickets. That would mend old players too, but they would stand still until the quorum was back, and another edge would know nothing of it.
 
 **What failed.** Speaking only after a verdict left 70 and 118 rewinds on the collapsed lone edge. Telling everybody at the first backlog saved only a sixth of those on one edge of three, and would cost a burst at each hiccup.
+Taking any backlog for overload excused a cut of 0.7 s, in seed 4401031 and probably 4403431. It now takes a closed guard too.
 
 **Left.** A path that is silent for 1.1 s before any word gets through is, to the player, a cut, for which the fourth promise demands going back. A student's own outage is the same by reading.
 An edge that freezes within 10 s of its overload is wrongly excused, and with no quorum its viewers go on unsaved. The players of 0.4.0 go back as before.

@@ -73,6 +73,11 @@ INSTANTIATE_TEST_SUITE_P(
                       Squeeze{"LoneServerCore", NodeRole::kStream, Shortage::kProcessor, 1, 0.5},
                       Squeeze{"LoneServerLink", NodeRole::kStream, Shortage::kLink, 1, 0.5}));
 
+TEST(ALoneEdge, ExplainsTheCollapseOfItsLinkToThoseWhoDialAnew) {
+  for (const Duration after : {0s, 1s})
+    EXPECT_EQ(rewinds_in({"", NodeRole::kEdge, Shortage::kLink, 1, 0.15}, after), 0);
+}
+
 // Its viewers give it up before its word can reach them.
 TEST(KnownBug, AnEdgeWhoseLinkCollapsesIsTakenForCutOff) {
   for (const int edges : {1, 3}) {

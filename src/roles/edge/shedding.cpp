@@ -17,7 +17,9 @@ Time Shedding::poll(Time now) {
   if (now < next_look_) return next_look_;
   const Room& room = admission_.room();
   const bool must_shed = admission_.look(now);
-  if (must_shed || room.backlogged()) overloaded_until_ = now + promise::kRateWindow;
+  // A cut leaves a backlog too, but closes no guard.
+  const bool by_load = overloaded(now) || room.guard() != Shortage::kNone;
+  if (must_shed || (by_load && room.backlogged())) overloaded_until_ = now + promise::kRateWindow;
   if (must_shed) {
     sender_.tell_all(now, fed_viewers(), wire::Overloaded{});
     if (began_ == kNever) began_ = next_shed_ = now;
