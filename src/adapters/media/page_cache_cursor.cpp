@@ -12,23 +12,29 @@ namespace {
 constexpr std::uint64_t kSecondsAhead = 4;
 
 // A thread sends what it has read before it reads much more. So the same memory, which is in its
-// core's cache, can take the next frames.
+// core's cache, can take the next frames. Two blocks take turns, as the last frames of one may
+// still wait for a write to fill.
 struct ReadSpace {
+  struct Block {
+    std::shared_ptr<char[]> memory;
+    std::size_t capacity = 0;
+    std::size_t used = 0;
+  };
+
   std::span<char> take(std::size_t size) {
     constexpr std::size_t kUsualBytes = 512 << 10;
-    if (block.use_count() == 1) used = 0;
+    if (block.memory.use_count() > 1 && spare.memory.use_count() <= 1) std::swap(block, spare);
+    if (block.memory.use_count() == 1) block.used = 0;
     std::atomic_thread_fence(std::memory_order_acquire);  // Any thread may have had the last slice.
-    if (used + size > capacity) {
-      capacity = std::max(size, kUsualBytes);
-      block = std::make_unique_for_overwrite<char[]>(capacity);
-      used = 0;
+    if (block.used + size > block.capacity) {
+      const std::size_t capacity = std::max(size, kUsualBytes);
+      block = {std::make_unique_for_overwrite<char[]>(capacity), capacity};
     }
-    return {block.get() + std::exchange(used, used + size), size};
+    return {block.memory.get() + std::exchange(block.used, block.used + size), size};
   }
 
-  std::shared_ptr<char[]> block;
-  std::size_t capacity = 0;
-  std::size_t used = 0;
+  Block block;
+  Block spare;
 };
 
 }  // namespace
@@ -100,7 +106,7 @@ bool PageCacheCursor::read(Frame count, std::vector<Slice>& payloads) {
 Slice PageCacheCursor::read_bytes(std::size_t size) const {
   thread_local ReadSpace space;
   const std::span<char> room = space.take(size);
-  return {space.block, {room.data(), file_->read_if_cached(offset_, room)}};
+  return {space.block.memory, {room.data(), file_->read_if_cached(offset_, room)}};
 }
 
 }  // namespace convoy::media

@@ -17,6 +17,9 @@ struct Transfer {
 
 // The least that a Channel needs for `space` and `scratch`.
 inline constexpr std::size_t kLeastChannelSpaceBytes = 64 << 10;
+// The kernel passes TCP's bytes on in packets of almost 64 KiB, and much of a packet's cost is the
+// same however little it holds. This fills two (journal/full-writes.md).
+inline constexpr std::size_t kFullWriteBytes = 128'000;
 
 // How a connection's bytes cross its non-blocking socket: as they are, or in TLS records. The
 // caller lends the memory, so an idle connection holds none.

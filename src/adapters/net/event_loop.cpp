@@ -443,6 +443,7 @@ void EventLoop::compose(LinkId link, Compose make) {
   if (state_->socket_threads && state_->socket_threads->serves(link)) {
     return state_->socket_threads->compose(link, std::move(make));
   }
+  if (auto* found = state_->connections.find(link)) found->expect_more();
   make(std::bind_front(&EventLoop::send, this, link, Encoding::kBinary));
   state_->connections.flush();  // While the processor's cache has it.
 }

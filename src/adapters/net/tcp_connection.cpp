@@ -402,7 +402,13 @@ void TcpConnection::write(const Prefix& prefix, Bytes body) {
   channel_->expect_write();
   outbox_.push(prefix, std::move(body));
   if (awaiting_writable_) return publish();
-  if (outbox_.size() >= kBytesWorthAWrite) return flush();
+  if (expects_more_) {
+    write_backlog(kFullWriteBytes);
+    // Bytes that only wait for more are no sign of a slow link.
+    if (awaiting_writable_) return publish();
+  } else if (outbox_.size() >= kBytesWorthAWrite) {
+    return flush();
+  }
   request_flush();
 }
 
@@ -412,13 +418,13 @@ void TcpConnection::request_flush() {
 }
 
 void TcpConnection::flush() {
-  flush_requested_ = false;
+  flush_requested_ = expects_more_ = false;
   write_backlog();
   publish();
 }
 
-void TcpConnection::write_backlog() {
-  while (phase_ != Phase::kEnded && backlog_bytes() > 0) {
+void TcpConnection::write_backlog(std::size_t least) {
+  while (phase_ != Phase::kEnded && backlog_bytes() >= least) {
     Transfer transfer = channel_->write(outbox_, table_.scratch);
     if (transfer.status == Status::kWantsWrite) return await_writable();
     if (transfer.status == Status::kWantsRead) return;

@@ -82,6 +82,8 @@ class TcpConnection final : public Connection,
   void dial(Resolver& resolver, const Address& address, Tls tls, Duration resend_wait = {});
   void on_handshake_step(Transfer transfer);
   void read_from_queue();
+  // Until the next flush, it makes only full writes.
+  void expect_more() { expects_more_ = true; }
   void flush();
   void reset();
   Time adopted() const { return adopted_; }
@@ -140,7 +142,8 @@ class TcpConnection final : public Connection,
   void watch() { poller().watch(*this, socket_, awaiting_readable_, awaiting_writable_); }
   void queue_read();
   void read();
-  void write_backlog();
+  // Stops when less than `least` is left.
+  void write_backlog(std::size_t least = 1);
   void publish();
   void deliver(std::span<char> bytes);
   std::size_t feed_protocol(std::span<char> bytes);
@@ -149,6 +152,7 @@ class TcpConnection final : public Connection,
   // A write touches only these, so they come first and share cache lines.
   Phase phase_ = Phase::kDialling;
   bool flush_requested_ = false;
+  bool expects_more_ = false;
   bool awaiting_readable_ = false;
   bool read_queued_ = false;
   bool awaiting_writable_ = false;

@@ -138,8 +138,9 @@ Transfer TlsRecords::write(const Outbox& outbox, std::span<char> scratch) {
     sending_.update();
   }
   Outbox::Reader reader(outbox);
-  while (!reader.at_end() && filled + kMostRecordBytes <= scratch.size()) {
-    filled += seal_data(reader, scratch.data() + filled);
+  scratch = scratch.first(std::min(scratch.size(), kFullWriteBytes));
+  while (!reader.at_end() && filled + kOverheadBytes < scratch.size()) {
+    filled += seal_data(reader, scratch.subspan(filled));
   }
   Transfer sent = send_some(socket_, scratch.first(filled));
   if (sent.status == Status::kEnded) return sent;
@@ -156,8 +157,9 @@ Transfer TlsRecords::send_unsent() {
 }
 
 // The cipher reads memory that has left the processor's cache more slowly than a copy does.
-std::size_t TlsRecords::seal_data(Outbox::Reader& reader, char* record) {
-  return seal_in_place(reader.copy_to({record + kHeaderBytes, kMostContentBytes}), kData, record);
+std::size_t TlsRecords::seal_data(Outbox::Reader& reader, std::span<char> room) {
+  const std::size_t most = std::min(room.size() - kOverheadBytes, kMostContentBytes);
+  return seal_in_place(reader.copy_to(room.subspan(kHeaderBytes, most)), kData, room.data());
 }
 
 std::size_t TlsRecords::seal(std::string_view content, char type, char* record) {

@@ -62,7 +62,7 @@ class TlsRecords final : public Channel {
   // Each returns the record's size.
   std::size_t seal(std::string_view content, char type, char* record);
   std::size_t seal_in_place(std::size_t content_bytes, char type, char* record);
-  std::size_t seal_data(Outbox::Reader& reader, char* record);
+  std::size_t seal_data(Outbox::Reader& reader, std::span<char> room);
   Transfer send_unsent();
 
   // Returns how many bytes of data it put at `plain`.

@@ -102,6 +102,25 @@ TEST_P(VideoLinks, CarryWhatTheirOwnThreadComposesInOrder) {
   });
 }
 
+TEST_P(VideoLinks, GatherWhatIsComposedIntoFullWrites) {
+  server.echo_through = nullptr;
+  loop.dial_for_video(address, edge);
+  run_until(loop, [&] { return !server.opened.empty() && !edge.opened.empty(); });
+  std::vector<Slice> sent;
+  const std::uint64_t before = loop.counters().nodes.writes;
+  loop.compose(server.opened.at(0), [&](const auto& send) {
+    // The third fills a write, and all are more than the socket holds.
+    while (sent.size() < 120) {
+      EXPECT_EQ(loop.counters().nodes.writes > before, sent.size() >= 3) << sent.size();
+      const std::string message = patterned(50'000).substr(sent.size());
+      sent.emplace_back(message);
+      send(make_bytes(message));
+    }
+  });
+  run_until(loop, [&] { return edge.kept.size() == sent.size(); });
+  EXPECT_TRUE(edge.kept == sent);
+}
+
 INSTANTIATE_TEST_SUITE_P(, VideoLinks, testing::Combine(testing::Bool(), testing::Values(0, 2)));
 
 }  // namespace
