@@ -26,6 +26,6 @@ Taking any backlog for overload excused a cut of 0.7 s, in seed 4401031 and prob
 
 **Left.** A path that is silent for 1.1 s before any word gets through is, to the player, a cut, for which the fourth promise demands going back. A student's own outage is the same by reading.
 An edge that freezes within 10 s of its overload is wrongly excused, and with no quorum its viewers go on unsaved. The players of 0.4.0 go back as before.
-The 17 rewinds with [a gathered second save](a-cheaper-night.md#newcomers-forced-the-stores-syncs) were not run again.
+With [the second save gathered](a-cheaper-night.md#newcomers-forced-the-stores-syncs) again, for one trial, that test sent nobody back where it had sent 17. The trial was not run without the fix, and the save is still prompt.
 
 **A changed test.** `random-faults.test.ts` demanded an acknowledgement after every `detached`, which with no quorum is the bug. It now excuses the one frame at which a viewer was let go, if the store lacked its quorum during that stall.

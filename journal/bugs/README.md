@@ -36,6 +36,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
+| [seed-4401491](seed-4401491.md) | A start is late when a stream server and then its edge go deaf | open | One first frame after 683 ms |
 | [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | open | none |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |

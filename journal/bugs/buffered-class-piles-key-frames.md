@@ -17,3 +17,6 @@ Found by an independent tester (a model). 64 viewers of a slide skipped back 8 s
 **Test.** `AdmittingToASlide.AClassThatLeavesItsBuffersTogetherGetsSeveralStreams`, which was a `KnownBug`. The script exited 0 twice, with a worst pace of 4.9% and 2.6%, so the margin can be thin. `KnownBugOfAFullCluster.AClassOnASlideThatLeavesItsBuffersTogetherLosesTheRate` and `KnownBugOfASlide.AClassWhoseScreensCameTogetherInItsBuffersLosesTheRate` show what is left.
 
 **Later.** With [the pacer](../link-pacer.md) they start early, at moments that the link has free, in groups for which the free slots will do. Both tests now end in `KeepsTheRate`.
+
+**Later still.** In a full cluster, 14 of 200 random classes lost the pace, by up to 7.1%. A moment counted as free if nothing was owed before it, so each group started just ahead of the last and held it up: the debt grew to 0.49 s.
+A group now needs a gap that holds the key frames of its least audience. Then none of the 200 failed, nor of 400 new ones. `LeavingBuffersOnASlide` runs 32. It was not run on real programs.

@@ -46,3 +46,11 @@ The window is older than the pacer. It is missed only when the jam outlasts it.
 3. Count headers and text in the pacer, if alternate runs before and after 76acfc28 on quiet cores blame it.
 
 **Test.** Only the audit's `letting-go`, at `--scale 0.3`. It has no `KnownBug` test. For the stranding, one would hold a shed viewer's dials up for 9 s, and expect `detached`.
+
+## Seven more runs
+
+Seeds 1 to 3 at `--scale 0.3` and 4 to 6 at 0.4 were kept. Seed 7 at 0.4 was far worse than the runs above: **the edge gave no verdict in 39 s.**
+Frames fell to a quarter, 400 to 570 viewers were admitted anew each second at first, their streams filled 96% of the slots, and 1,346 were let go late for want of slots.
+
+Two causes fit by reading. Viewers who dial the same edge anew count as victims, so `Room::expect_victims` can renew its patience without end. And their old connections leave `LinkWatch`'s sample before they show a rise.
+The edge knows when a recovery replaces one of its own connections, and could count that as trouble instead. The runs that were to narrow the link got no cores, and nothing was changed.
