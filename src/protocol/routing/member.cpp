@@ -126,6 +126,15 @@ std::optional<Address> Member::better_edge(Time now, const RouteKey& group, Fram
 
 std::optional<Address> Member::refuge(Time now, const RouteKey& group, Frame lecture_frames,
                                       double position, std::size_t failed) const {
+  // Any other edge would cost each of a whole zone's viewers a handshake.
+  if (beyond_ && failed == 0) {
+    const auto standby = std::ranges::find(
+        beyond_->edges(),
+        router_.standby_edge(config_.self, cluster_clock(now), group, lecture_frames, position),
+        &NodeInfo::address);
+    if (standby != beyond_->edges().end() && !standby->spent && !standby->draining)
+      return standby->address;
+  }
   const Router& router = beyond_ ? *beyond_ : router_;
   return address_of(router.refuge(config_.self.name, cluster_clock(now), group, lecture_frames,
                                   position, failed));

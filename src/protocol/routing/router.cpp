@@ -463,6 +463,17 @@ std::optional<wire::Route> Router::route_for_edge(const NodeInfo& here, Duration
   return shorten_for_edge(std::move(route), here.address);
 }
 
+Address Router::standby_edge(const NodeInfo& here, Duration clock, const RouteKey& group,
+                             Frame frames, double position) const {
+  if (!spans_zones_) return {};
+  const RouteKey routed = routes_home(group.zone, here.zone) ? group : RouteKey(group.group());
+  const std::vector<Address> edges =
+      choices(band_at(clock, routed, frames, position), hash_name(here.name), find_edge(here.name));
+  return edges.front() == here.address && edges.size() > 1
+             ? edges[1]
+             : shelter(here, group.lecture, resolve(routed));
+}
+
 bool Router::is_stray(const NodeName& here, Duration clock, const RouteKey& group, Frame frames,
                       double position, bool suspected) const {
   if (edges_.empty()) return false;

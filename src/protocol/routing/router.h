@@ -36,6 +36,9 @@ class Router {
   // For the viewers of `here`. It is at most kMaxRouteBytes.
   std::optional<wire::Route> route_for_edge(const NodeInfo& here, Duration clock,
                                             const RouteKey& group, Frame frames) const;
+  // Where a player with that route keeps its standby. Empty unless edges stand in several zones.
+  Address standby_edge(const NodeInfo& here, Duration clock, const RouteKey& group, Frame frames,
+                       double position) const;
   // Rises when the group's routes for edges change.
   std::uint64_t route_revision(const RouteKey& group) const;
   // While all of a zone's edges are full, its students follow everybody's routes, unless they have

@@ -161,6 +161,7 @@ void Handovers::move_on(Time now, Viewer& viewer) {
                           viewer.patience.until() > now + promise::kRecovery;
   if (viewer.fed() && !asks_again) return plays_.end_patience(now, viewer);
   if (viewer.request || !viewer.writer || now < viewer.told.next_idle_offer_) return;
+  if (mover_.awaits_turn(viewer.round) && !viewer.writer->owes_answer()) return;
   const std::optional<Address> edge =
       next_edge(now, route_key(viewer, directory_), viewer.lecture.frames, viewer.acknowledged,
                 viewer.told.idle_offers_);

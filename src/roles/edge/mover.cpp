@@ -22,6 +22,7 @@ void Mover::begin_round(Time now, const Orders& orders) {
   newest_ = orders.surplus > 0 ? kYoungestToMove : now - round_;
   round_ = now;
   orders_ = orders;
+  if (most_severed_ == 0) severed_at_ = now;
   most_severed_ = orders.severed > 0 ? std::max(most_severed_, orders.severed) : 0;
   // The director's figure still counts those who are on offer.
   if (now < surplus_known_from_) orders_.surplus = left;
@@ -44,11 +45,18 @@ void Mover::on_offer(std::size_t viewers) {
   if (orders_.surplus > 0 && round_ >= surplus_known_from_)
     surplus_known_from_ = round_ + 2 * kOfferLife;
   orders_.surplus -= std::min(orders_.surplus, viewers);
+  paced_until_ = std::max(paced_until_, round_) + time_to_offer(viewers);
+}
+
+bool Mover::awaits_turn(std::uint64_t hash) const {
+  return most_severed_ > 0 && next_round() <= severed_at_ + time_to_offer(hash % most_severed_);
+}
+
+Duration Mover::time_to_offer(std::size_t viewers) const {
   const std::size_t rate = std::max<std::size_t>(
       orders_.draining || orders_.severed > 0 ? kDrainedPerSecond : kMovedPerSecond,
-      most_severed_ * 1s / kOfferLife);
-  paced_until_ = std::max(paced_until_, round_) +
-                 from_seconds(static_cast<double>(viewers) / static_cast<double>(rate));
+      most_severed_ * 1s / (2 * kOfferLife));
+  return from_seconds(static_cast<double>(viewers) / static_cast<double>(rate));
 }
 
 void Mover::on_outcome(Time now, bool went) {

@@ -21,7 +21,7 @@ class Mover {
     bool stranded = false;
     std::size_t surplus = 0;
     // The viewers of a severed edge. A whole zone's leave together, so each edge spreads its offers
-    // over the life of one, in short rounds.
+    // over the life of two, in short rounds.
     std::size_t severed = 0;
   };
   struct Candidate {
@@ -40,13 +40,18 @@ class Mover {
   // How many of its viewers to offer in this round, if it has a better edge.
   std::size_t viewers_to_offer(const Candidate& stream) const;
   void on_offer(std::size_t viewers);
+  // A severed edge's viewers who have no stream leave over the same time as the others.
+  bool awaits_turn(std::uint64_t hash) const;
   // The outcome of the offers of an earlier round: whether most of their viewers went.
   void on_outcome(Time now, bool went);
 
  private:
+  Duration time_to_offer(std::size_t viewers) const;
+
   Time round_;
   Orders orders_;  // With what is left of the surplus.
   std::size_t most_severed_ = 0;
+  Time severed_at_;
   Duration newest_{};
   Time surplus_known_from_;
   Time paced_until_;

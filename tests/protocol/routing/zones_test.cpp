@@ -134,6 +134,16 @@ TEST(Zones, AShortRouteLeadsOutOfTheZoneFromEveryFrame) {
     EXPECT_TRUE(band.edges[0] != of_edge.sender || band.edges.at(1).front() != 'a');
 }
 
+TEST(Zones, AnEdgeKnowsWhereItsViewersKeepTheirStandbys) {
+  const Router router(long_lecture());
+  const wire::Route route = sent_by(router, "a7", kListed);
+  const auto standby = [&](Frame frame) {
+    return router.standby_edge(router.map().nodes.at("a7"), kClock, kListed, kFrames, frame);
+  };
+  EXPECT_EQ(standby(7 * 300), route.edges_for(7 * 300, 0s).at(1));
+  EXPECT_EQ(standby(8 * 300), route.shelter);
+}
+
 TEST(Zones, EachEdgeWithAPartOfAHerdHasAShelterOfItsOwn) {
   ClusterMap map = zoned(4);
   map.placements[kAnybody] = {kFrames, {{0, {"a1"}, "c2"}}, 100};

@@ -69,16 +69,17 @@ TEST(Mover, OffersASurplusOnceBeforeItCouldHaveHeardOfTheOutcome) {
   EXPECT_EQ(offered_in(2 * Mover::kOfferLife, {.surplus = 30}), 30);
 }
 
-TEST(Mover, SpreadsASeveredEdgesOffersEvenlyOverTheLifeOfOne) {
+TEST(Mover, SpreadsASeveredEdgesOffersEvenlyOverTheLifeOfTwo) {
   for (const std::size_t viewers : {3000, 30'000}) {
     Mover mover;
     std::size_t offered = 0;
-    for (Time now = kStart; now <= kStart + Mover::kOfferLife; now = mover.next_round()) {
+    for (Time now = kStart; now <= kStart + 2 * Mover::kOfferLife; now = mover.next_round()) {
       const std::size_t before = offered;
       mover.begin_round(now, {.severed = viewers - offered});
       for (; offered < viewers && mover.viewers_to_offer({.viewers = 1}) > 0; ++offered)
         mover.on_offer(1);
-      EXPECT_LE(offered - before, viewers / 30);
+      EXPECT_LE(offered - before, viewers / 60);
+      EXPECT_EQ(mover.awaits_turn(viewers / 2), now < kStart + Mover::kOfferLife);
     }
     EXPECT_EQ(offered, viewers);
   }
