@@ -53,6 +53,18 @@ TEST_F(Network, ABlackoutBetweenNodesBreaksNoPromiseAndIsNoDeath) {
   expect_no_harm({"clean", "--nodes", "rtt=1,blackout=250/11"});
 }
 
+// Every start on a link would wait behind its pause.
+TEST_F(Network, BbrNeverPausesADistantLinkThatKeepsUp) {
+  const Outcome outcome =
+      convoy({"net", "clean", "--nodes", "rtt=80", "--threads", "1", "--", "sh", "-c",
+              R"("$0" bench --trace "$1" --frame-bytes 5000 --edges 2 --stream-servers 2 >&2 &
+                 while sleep 0.2 && kill -0 $!; do ss -tin; done |
+                   grep -E 'bytes_acked:[0-9]{7}' | grep -oE 'cwnd_gain:[0-9.]+\)|reno|cubic')",
+              CONVOY_PROGRAM, write("trace.csv", make_class_trace(30, 30))});
+  EXPECT_EQ(outcome.exit_code, 0) << outcome.errors;
+  EXPECT_THAT(outcome.output, testing::Not(HasSubstr("cwnd_gain:1)")));
+}
+
 TEST_F(Network, AClassLeavesTheEdgeOnceByMulticast) {
   std::string trace = "time,student,action,lecture,value\n";
   for (int i = 0; i < 40; ++i) trace += "0,s" + std::to_string(i) + ",play,0,0\n";
