@@ -15,6 +15,7 @@ import { routeTo } from "./support/network.js";
 
 const KEY_INTERVAL = 50;
 const ONE_WAY_MS = 20;
+const RESEND_MS = 200 + 2 * ONE_WAY_MS;
 const [STANDARD, SMALL, MIDDLE, SHARP] = [0, 1, 2, 3];
 const RENDITIONS = [
   [SMALL, 480, 250],
@@ -42,7 +43,7 @@ function encode(kind: number, frame: number, rendition: number, stamp: number): 
   return view.buffer;
 }
 
-/** One edge behind one link with an endless queue. */
+/** One edge behind one link. */
 class Rig implements Environment {
   /** Absent until the first play. */
   viewing!: Viewing;
@@ -52,6 +53,8 @@ class Rig implements Environment {
   doubtsAllowed = 0;
   /** Switches that came straight after the player's holds. */
   braked = 0;
+  /** What would wait longer than this is lost, and TCP sends it again. */
+  queueMs = Infinity;
   private readonly routes = new Routes(this, routeTo("a"), 2 * ONE_WAY_MS);
   private readonly ladder = new Ladder(RENDITIONS, KEY_INTERVAL, this.routes.path);
   private lastHeard?: PlayerMessage;
@@ -182,7 +185,8 @@ class Rig implements Environment {
     const data = message instanceof ArrayBuffer ? message : JSON.stringify(message);
     const bytes = typeof data === "string" ? data.length : data.byteLength;
     this.linkFreeAt = Math.max(this.linkFreeAt, this.time) + (8 * bytes) / this.kbit_s;
-    this.down.push({ at: this.linkFreeAt + ONE_WAY_MS, data, to });
+    const resent = this.linkFreeAt - this.time > this.queueMs ? RESEND_MS : 0;
+    this.down.push({ at: this.linkFreeAt + ONE_WAY_MS + resent, data, to });
   }
 
   private sendLeadIn(frame: number, rendition: number, to?: SocketEvents): void {
@@ -221,6 +225,18 @@ for (const [kbit_s, expected] of [
     assert(rig.frozen() < (kbit_s < 1000 ? 500 : 1), `frozen for ${rig.frozen()} ms`);
   });
 }
+
+test("a step up that overflows a slow link's queue waits until the cushion covers the loss", () => {
+  for (let frame = 1000; frame < 1000 + KEY_INTERVAL; frame += 5) {
+    const rig = new Rig(1000, 1280, { plays: false });
+    // It holds the larger key frame, but not the frames that a step sends with it.
+    rig.queueMs = 400;
+    rig.play(frame);
+    rig.run(40);
+    assert.equal(rig.rendition, MIDDLE);
+    assert.equal(rig.frozen(), 0, `from frame ${frame}`);
+  }
+});
 
 test("the history goes before a switch, as the new stream has none", () => {
   const rig = new Rig(100_000);

@@ -161,7 +161,8 @@ export class Ladder {
     const spare = ({ mean_kbit_s }: Rendition): number => {
       const load = Math.min(mean_kbit_s / this.capacity, 1);
       const forLosses = Math.min(this.path.cushion, LOSS_MS + LOSSES_IN_A_STEP * load * lossy);
-      return lead - forLosses * Math.min(this.jitter / LOSSY_JITTER_MS, 1) ** 2;
+      // A steady link loses packets too, if it is so slow that the step's burst overflows its queue.
+      return lead - forLosses * Math.min(this.jitter / LOSSY_JITTER_MS + load, 1) ** 2;
     };
     // Key frames that are too small to be delayed prove nothing, and only a try will tell.
     const unseen = keyBytes > 0 && this.probes.some(({ delay }) => delay < 2 * UNSEEN_DELAY_MS);
