@@ -113,6 +113,7 @@ void Room::calibrate(double spared_processor) {
   const double requests = (totals_->requests - at_reading_.requests) / to_seconds(elapsed);
   at_reading_ = *totals_;
   usage_ = gauges_ != nullptr ? gauges_->read(totals_->time) : Usage{};
+  measured_ = true;
   const double per_byte = share_of_a_byte(usage_);
   const double per_core = gauges_ != nullptr ? 1 / usage_.cores : 0;
   processor_.calibrate(elapsed, {.done = done.processor,

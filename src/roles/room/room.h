@@ -42,6 +42,8 @@ class Room {
   double greeting_load() const;
   // Against what got through in lasting trouble. Above 1, work must go.
   Load overload(const Work& work) const;
+  // Until its gauges have been read, it sets no limit.
+  bool measured() const { return measured_; }
   bool troubled() const;
   // Why newcomers are kept out whatever the load, or kNone.
   Shortage guard() const;
@@ -90,6 +92,7 @@ class Room {
   Capacity processor_;
   Capacity link_;
   Usage usage_;
+  bool measured_ = false;
   std::optional<Totals> totals_;
   Totals at_reading_;
   Totals before_trouble_;

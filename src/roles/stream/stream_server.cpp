@@ -203,8 +203,7 @@ bool StreamServer::has_news(const EdgeLink& edge, const Delivery& description) c
 }
 
 bool StreamServer::can_sleep() const {
-  const bool measured = std::cmp_greater(ticks_, 2 * Room::kReadEvery / kTick);
-  return measured && !room_.troubled() && kept_.millislots() == 0 &&
+  return room_.measured() && !room_.troubled() && kept_.millislots() == 0 &&
          std::ranges::all_of(edges_, [](const auto& entry) { return entry.second.asleep; });
 }
 

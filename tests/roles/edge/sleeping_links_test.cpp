@@ -64,6 +64,25 @@ TEST_F(SleepingLinks, AreSilentBetweenRollCallsAndStayOpen) {
   EXPECT_FALSE(client.frames.empty());
 }
 
+TEST_F(SleepingLinks, AServerMeasuresItsRoomBeforeItSleeps) {
+  Host& host = world.host("narrow");
+  host.machine().set_link(250e3, 250e3);
+  StreamServer& server =
+      servers.try_emplace("narrow", host, library, 100, &host.machine()).first->second;
+  host.listen_for_nodes(server);
+  host.add_actor(server);
+  struct : LinkHandler {
+    void on_message(Time, LinkId, Encoding, std::string_view) override {}
+    void on_close(Time, LinkId) override {}
+  } idle_edge;
+  Orders orders;
+  orders.set_may_sleep(true);
+  edge_host.send(edge_host.dial_node("narrow", idle_edge), Encoding::kBinary,
+                 make_bytes(orders.SerializeAsString()));
+  world.run_for(kRollCallEvery / 2);
+  EXPECT_LT(server.room_millislots(), 100'000U);
+}
+
 TEST_F(SleepingLinks, ALightEdgeWakesFewAndLetsThemSleepAgain) {
   start_idle(24, 300);
   for (Frame i = 0; i < 80; ++i) play(i * 1000);
