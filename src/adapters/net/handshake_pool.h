@@ -25,10 +25,11 @@ class HandshakePool {
 
   HandshakePool(std::size_t threads, OnStepped on_stepped);
 
-  // Urgent steps go first, and among equals the newest connection. No order shortens a burst, and
-  // in this one a viewer who presses play behind it does not wait for its end.
+  // A handshake that the peer has paid for ends before another begins. Among equals the newest goes
+  // first, so a viewer who presses play behind a burst does not wait for its end.
   struct Rank {
-    bool urgent = false;
+    bool begun = false;
+    bool dialled = false;
     LinkId id = 0;
     auto operator<=>(const Rank&) const = default;
   };

@@ -240,9 +240,7 @@ void TcpConnection::submit_handshake_step() {
   // Giving way delays a step by a turn, so it begins after those that every handshake has.
   if (handshake_steps_ < kUsualHandshakeSteps && ++handshake_steps_ == kUsualHandshakeSteps)
     give_way(speaks_http_);
-  // Only greetings from strangers wait. Otherwise nobody in a burst would finish before the last
-  // had begun.
-  lent_to_pool_ = {.urgent = !dialled_.empty() || handshake_->has_written(), .id = id_};
+  lent_to_pool_ = {.begun = handshake_->has_written(), .dialled = !dialled_.empty(), .id = id_};
   table_.handshake_pool.submit(*lent_to_pool_, *handshake_);
 }
 

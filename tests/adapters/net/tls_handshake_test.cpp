@@ -257,7 +257,7 @@ TEST(TlsHandshakesWithoutThreads, DoNotDelayAMessageThatArrivesBehindThem) {
   run_beside(loop, [&] { run_until(players, [&] { return player.opened.size() > kNewcomers; }); });
 }
 
-TEST(HandshakePools, TakeUrgentStepsFirstAndThenTheNewest) {
+TEST(HandshakePools, TakeBegunOnesFirstThenDialledOnesAndThenTheNewest) {
   const TemporaryKeys keys;
   std::array<int, 2> ends{};
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
@@ -275,13 +275,14 @@ TEST(HandshakePools, TakeUrgentStepsFirstAndThenTheNewest) {
 
   pool.submit({.id = 1}, session);
   busy.wait();
-  for (const LinkId id : {2, 4, 5, 6}) pool.submit({.id = id}, session);
-  pool.submit({.urgent = true, .id = 3}, session);
+  for (const LinkId id : {2, 5, 6}) pool.submit({.id = id}, session);
+  pool.submit({.begun = true, .id = 3}, session);
+  pool.submit({.dialled = true, .id = 4}, session);
   EXPECT_FALSE(pool.withdraw({.id = 1}));
   EXPECT_TRUE(pool.withdraw({.id = 5}));
   all_submitted.count_down();
   all_done.wait();
-  EXPECT_THAT(order, ElementsAre(1, 3, 6, 4, 2));
+  EXPECT_THAT(order, ElementsAre(1, 3, 4, 6, 2));
   for (const int end : ends) close(end);
 }
 
