@@ -210,8 +210,11 @@ void Round::tidy() {
     for (std::size_t band = 0; band < layout.size() && layout.size() > 1;) {
       const double first = layout.viewers(band);
       const double second = layout.viewers(band + 1);
-      const double most =
-          kLargestBand * share_ / (layout.owner(band) == layout.owner(band + 1) ? 1 : 2);
+      // The bands round a herd were dealt out to be filled, and their few viewers have a stream
+      // each. Joined, they would all move, and move back once their owner is heavy.
+      const double across_owners = group.herd ? 0 : 0.5;
+      const double most = kLargestBand * share_ *
+                          (layout.owner(band) == layout.owner(band + 1) ? 1 : across_owners);
       if (first + second < most && !awaits_rush(band) && !awaits_rush(band + 1)) {
         layout.join(band, layout.owners(first >= second ? band : band + 1));
       } else {

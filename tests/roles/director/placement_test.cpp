@@ -104,6 +104,25 @@ TEST(Placement, GivesThePhasesAheadOfAHerdToEdgesThatHaveNoneOfIt) {
   }
 }
 
+TEST(Placement, LeavesThePhasesAheadOfAHerdWithTheirOwnersWhileTheyAreNearlyEmpty) {
+  AudienceModel model(4, kCapacity, 1, 1);
+  model.run(20);
+  arrive(model, 2000, 3, true);
+  const auto owners_ahead = [&model] {
+    const GroupPlacement& placement = model.router().map().placements.at({kLecture});
+    std::vector<std::size_t> owners;
+    for (const Frame seconds : {20, 200}) {
+      const Frame phase =
+          (placement.herd.value_or(0) + seconds * kFramesPerSecond) % placement.frames;
+      owners.push_back(band_of(model.router().bands({kLecture}), phase).edges.front());
+    }
+    return owners;
+  };
+  const std::vector<std::size_t> given = owners_ahead();
+  model.run(40);
+  EXPECT_EQ(owners_ahead(), given);
+}
+
 TEST(Placement, HoldsStillUnderASteadyAudience) {
   AudienceModel model = settled_lecture(12, 20'000);
   model.run(600);
