@@ -183,11 +183,16 @@ bool Admission::look(Time now) {
   if (sent > 0 || table_.streams().empty()) carried_.late = late * kTelling > sent;
   carried_.frames = stats_.frames_sent;
   carried_.requests = stats_.admitted + stats_.refused;
-  if (victims_ * kTelling > static_cast<double>(places_taken_)) room_.expect_victims(now);
+  const bool rushed = victims_ * kTelling > static_cast<double>(places_taken_);
+  if (rushed) room_.expect_victims(now);
+  // Victims who have standbys cost little, and a stall is over before anything could give way.
+  const bool greeting = room_.greeting_load() * kTelling > 1;
+  if ((greeting && (rushed || carried_.late)) || room_.guard() == Shortage::kProcessor)
+    pressed_until_ = now + promise::kRecovery;
   const bool must_shed = room_.look(now, carried_);
   places_in_jam_ = room_.jammed() ? std::min(places_in_jam_, places_taken_) : SIZE_MAX;
   // Full batches halve the packets, which may end the trouble before anybody has to go.
-  if (room_.guard() != Shortage::kNone) steering_share_ = 0;
+  if (room_.guard() != Shortage::kNone || pressed()) steering_share_ = 0;
   table_.set_steering_share(steering_share_);
   table_.sources().set_congested(room_.congested(now));
   return must_shed;

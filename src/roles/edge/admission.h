@@ -26,6 +26,9 @@ class Admission {
   void watch(Time now, const Viewer& viewer);
 
   double spare_bytes_per_second() const;
+  // Victims' handshakes or late frames need the processor. Work that can wait then does: small
+  // messages, standbys and routine moves.
+  bool pressed() const { return looked_ < pressed_until_; }
   std::size_t places_taken() const { return places_taken_; }
   void describe(EdgeStats& stats) const;
   const Room& room() const { return room_; }
@@ -58,6 +61,7 @@ class Admission {
   Work each_stream_;                      // The mean.
   Room::Carried carried_;
   double victims_ = 0;  // Of the last few seconds.
+  Time pressed_until_ = Time::min();
   Time looked_;
   double steering_share_ = 1;
   // Their ratios are what a viewer has lately cost.

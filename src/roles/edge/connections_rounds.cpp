@@ -38,8 +38,9 @@ Time Connections::poll(Time now) {
   if (now >= next_round_ || next_round_ == kNever) make_rounds(now);
   // The table goes last, to act on what the others have just asked of it.
   plays_.poll(now);
-  const Time early = std::min({next_round_, shedding_.poll(now),
-                               handovers_.poll(now, admission_.room().in_doubt()),
+  // A map that was drawn by a room in doubt is no reason to move anybody.
+  const bool moves_wait = admission_.room().in_doubt() || admission_.pressed();
+  const Time early = std::min({next_round_, shedding_.poll(now), handovers_.poll(now, moves_wait),
                                recovery_.poll(now, network_.read_until(now))});
   const Time table = table_.poll(now);
   // With nobody here, the others can do their rounds whenever the process wakes anyway.

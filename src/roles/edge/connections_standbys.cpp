@@ -11,7 +11,7 @@ constexpr Duration kSilentStandby = 60s;
 
 // Its successors hold about as many connections as it does.
 bool Connections::asks_for_standbys() const {
-  return admission_.places_taken() >= standbys_from_ &&
+  return admission_.places_taken() >= standbys_from_ && !admission_.pressed() &&
          viewers_.size() + standbys_.size() < most_connections_;
 }
 

@@ -19,7 +19,7 @@ bool ends_too_soon(Time now, const SharedStream& stream) {
 
 }  // namespace
 
-Time Handovers::poll(Time now, bool room_in_doubt) {
+Time Handovers::poll(Time now, bool held_back) {
   if (now < next_round_) return next_round_;
   settle_offers(now);
   Mover::Orders orders{directory_.draining(), directory_.stranded(), directory_.surplus()};
@@ -29,7 +29,7 @@ Time Handovers::poll(Time now, bool room_in_doubt) {
   }
   mover_.begin_round(now, orders);
   find_strays(now);
-  std::size_t offers_left = room_in_doubt && !leaving() ? 0 : most_new_offers();
+  std::size_t offers_left = held_back && !leaving() ? 0 : most_new_offers();
   for (const auto& [id, stream] : table_.streams()) {
     if (offers_left == 0) break;
     if (!may_offer(now, stream)) continue;

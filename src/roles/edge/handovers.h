@@ -17,8 +17,8 @@ class Handovers {
   bool offer_refuge(Time now, SharedStream& stream, const std::vector<Viewer*>& viewers);
   // For a draining or severed edge: moves on a viewer who is not a member of any stream.
   void move_on(Time now, Viewer& viewer);
-  // A map that was drawn by a room in doubt is no reason to move anybody.
-  Time poll(Time now, bool room_in_doubt);
+  // While `held_back`, only an edge that is being left moves anybody.
+  Time poll(Time now, bool held_back);
 
  private:
   // One that players may still take up.
