@@ -79,6 +79,27 @@ Viewers who are let go for want of slots are not called, and may wait 5 s. While
 **Eight cores still miss**, with 9.2 and 8.0 s for a limit of 5 s, and thousands lose the rate. They break promises before the fault, as the crowd arrives. Afterwards the frames of those who are back leave time for 1,600 handshakes a second,
 and standbys and 6,000 handovers compete for that. The second run also finished dialled handshakes before it began more, which we dropped, as it showed no clear gain. Holding handovers back in a crowd was not tried.
 
+### What competed on eight cores
+
+The edges' counters showed three kinds of work that could have waited. They steered in small messages throughout, at seven writes a second for a viewer. They offered 1,900 handovers, and asked for standbys.
+An edge did not know that time was short, as its gauge counts all threads of low priority as idle, and so its own handshakes too.
+
+Now that work waits while handshakes take over a tenth of the room and victims rush in or frames are late, and while the processor is in trouble.
+Late frames alone would hold it back after every stall of a virtual machine, and victims alone after every cheap failover. The cost is that such victims get a standby 25 s later.
+
+| Version | The last plays after, s | Rate violations | Late starts |
+|---|---|---|---|
+| Before | 9.7, 14.1‡ | 3,952, 5,378‡ | 2,597, 3,081‡ |
+| That work waits for any victims or late frames | 8.6 | 0 | 1,099 |
+| And a dialler ends a begun handshake first | 7.2‡ | 1,446‡ | 295‡ |
+| **As kept** | 6.8, 6.8 | 223, 261 | 87, 43 |
+
+A ‡ marks a run under a profiler. The versions did not take turns, and the last row has that hour's other changes. Its late starts came as the crowd first arrived, before the fault.
+The order of handshakes helps only the generator, whose new dials starved those that an edge had already answered.
+
+**The limit of 5 s is still missed.** The players take over 3 of the 8 cores, and in a profile a handshake cost about 1.4 ms for each admission, where the limit assumes 0.8.
+Players who wait still dial every 2 s, so edges accepted 51,000 connections for 20,000 viewers. A longer wait was not tried, nor was keeping a refused player from hurrying. We did not run 32 cores again.
+
 ## A third of the edges
 
 Four of twelve froze, all on one route. On four cores the slowest recovery took 2.34, 2.33 and 2.35 s. The director froze too in the last two, and the last came before most standbys.

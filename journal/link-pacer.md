@@ -48,3 +48,27 @@ The rest seems to be placement: the edges are nine tenths full for newcomers, an
 Classes of 500 might save two streams. We did not try that, as their last viewers would have next to no margin for their own network.
 
 **Not built.** A key frame could leave in its own message, as far ahead as a batch's last frame does. On paper that hides 160 ms of a class's wait.
+
+## Where the extra streams came from
+
+Each edge logged its streams' phases and audiences every 5 s, in nine runs. The simulator has about 90 streams.
+
+1. **The director undid its own placement.** It deals the empty bands round a herd to both edges, and its next tidying joined them, as they held few viewers. Those have a stream each.
+   Where the heavier edge got them, it was heavy 30 s later, and 70 to 100 viewers moved back. Each time both edges held streams in the same phases, and the moved ones went unsteered.
+2. **The herd stays in 6 to 9 classes**, where edges with no link need 2 or 3. Two that do not fit together stop, so a class averages two thirds of its limit.
+3. **The simulator leaves lead-ins out.** In one run the servers sent about 3 streams more than the edges held. We left the yardstick as it is.
+
+| Design | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Before | 1.11, 1.06, 1.17 | 1.14 | 1.05 |
+| A seek from another edge may take the reserve | 1.14, 1.05 | 1.21 | 1.17 |
+| **While a herd lasts, bands of different owners are not joined** | 1.03, 1.02 | 1.12 | 1.08 |
+
+Each had two cores, but the first had three. None broke a promise or refused a student. The simulator follows the new rule too, which moved its figure by +1%, 0 and −2%.
+On `premiere` at a scale of 0.3 and eight edges, the rule changes no streams, and handovers fall from 651 to 404 (simulated).
+Giving joined bands to the lighter edge cost 0.5% more there, and we did not run it for real. `experiments/herd_bands` has both losers.
+
+**Our wrong guess** was that the owner refused seeks at its newcomer level. It did, but admitting them only made it heavy sooner.
+
+**The target is still missed on one seed of three.** Classes and lead-ins alone take about 8%. Two ways to larger classes were dropped on paper.
+An early key frame reaches a class's last viewers 400 ms after its stamp, and the web player chooses its rendition by that lateness. Classes that share one source would feed one stream from another's frames.
