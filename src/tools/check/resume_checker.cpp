@@ -107,8 +107,11 @@ void ResumeChecker::on_save_sent(Duration time, std::uint64_t sequence, Frame po
 
 void ResumeChecker::on_saved(Duration time, std::uint64_t sequence, Frame position) {
   check_deadlines(time);
-  end_wait(time);
   const auto found = find_save(sequence);
+  // A routine save may take over a second. One that needed no other shows no break in saving.
+  if (found != saves_.end() && found->sent == waits_since_ && time - found->sent <= kRecoveryLimit)
+    waits_since_.reset();
+  end_wait(time);
   // An answer may come after that to a newer save.
   if (found == saves_.end() || found->acknowledged) return;
   found->awaited = false;

@@ -87,6 +87,19 @@ TEST_F(Failure, IsFollowedUntilSavesAreAcknowledgedAgain) {
   EXPECT_EQ(verdict({over}).aftermaths.at(5s).saved_again, 0s);
 }
 
+TEST_F(Failure, IsNotChargedWithALaterSaveThatIsOnlySlow) {
+  const auto saved_again_after_one_of = [this](Duration time) {
+    acknowledges = false;
+    save();
+    const auto [slow, position] = std::pair(sequence, next);
+    flow(time);
+    events.on_saved(now, slow, position);
+    return Duration(findings.slow_saves.max(0s, elapsed()));
+  };
+  EXPECT_EQ(saved_again_after_one_of(1200ms), 0s);
+  EXPECT_GT(saved_again_after_one_of(3200ms), 0s);
+}
+
 TEST_F(Failure, IsNotChargedWithAWaitThatBeganAfterItsEnd) {
   const Fault over{.role = "director", .node = "director-1", .at = 5s, .until = elapsed()};
   acknowledges = false;
