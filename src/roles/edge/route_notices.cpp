@@ -37,7 +37,9 @@ void RouteNotices::send_if_owed(Time now, Viewer& viewer) {
   };
   send(viewer);
   if (const SharedStream* stream = viewer.seat.stream(); has_one && stream != nullptr) {
-    for (Viewer* companion : stream->members()) send(*companion);
+    for (Viewer* companion : stream->members()) {
+      if (companion->grant.zone == group.zone) send(*companion);
+    }
   }
 }
 

@@ -87,7 +87,7 @@ struct FakeDirectory : EdgeDirectory {
   bool others_can_save(Time) const override { return others_save; }
   wire::Route route(Time, const RouteKey& group, Frame frames) const override {
     wire::Route route{group.speed, frames};
-    for (Frame band = 0; band < bands; ++band) route.bands.push_back({band, {"edge"}});
+    for (Frame band = 0; band < bands; ++band) route.bands.push_back({band, {"edge" + group.zone}});
     return route;
   }
   std::optional<Address> better_edge(Time, const RouteKey&, Frame, double) const override {

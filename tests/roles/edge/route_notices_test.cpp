@@ -74,6 +74,18 @@ TEST_F(Routes, ALargeOneThatKeepsChangingIsSentEveryTenSeconds) {
   EXPECT_EQ(routes_told_after(30) - before, 3 * clients.size());
 }
 
+TEST_F(Routes, ACompanionFromAnotherZoneGetsThatZones) {
+  world.host("viewer" + std::to_string(clients.size())).list_for("-north");
+  const Client& guest = play(50'000);
+  const Client& local = play(50'000);
+  world.run_for(1s);
+  ASSERT_EQ(guest.stream(), local.stream());
+  change_route(1);
+  world.run_for(2s);
+  EXPECT_EQ(guest.told<wire::Route>().at(1).bands[0].edges[0], "edge-north");
+  EXPECT_EQ(local.told<wire::Route>().at(1).bands[0].edges[0], "edge");
+}
+
 TEST_F(Routes, ANewcomerWaitsForNoTurn) {
   change_route(300);
   for (Frame i = 0; i < 10; ++i) {
