@@ -231,6 +231,7 @@ void Leader::tick(Time now) {
   roster_.review_room(now, reserve_nodes_);
   roster_.review_slots(reserve_nodes_);
   roster_.review_shares();
+  roster_.hold_moves_to_expected();
   const MapDelta membership = roster_.changes_to(router_.map());
   for (const auto& [name, node] : membership.nodes) {
     if (!node) edge_reports_.erase(name);

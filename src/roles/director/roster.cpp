@@ -323,6 +323,12 @@ void Roster::review_shares() {
   }
 }
 
+void Roster::hold_moves_to_expected() {
+  for (auto& [name, entry] : entries_) {
+    if (entry.info.role == NodeRole::kEdge && expects(name)) entry.info.crowded = true;
+  }
+}
+
 void Roster::lose_link(Time now, const NodeName& name) {
   Entry& entry = entries_.at(name);
   entry.link = 0;

@@ -108,6 +108,9 @@ class Roster {
   bool short_of_slots() const { return short_of_slots_; }
   // Marks the edges that are heavy or crowded.
   void review_shares();
+  // An edge that is only expected may have failed with the last director. This marks it as crowded,
+  // so that nobody is moved there.
+  void hold_moves_to_expected();
   double newcomer_level() const { return newcomer_level_; }
   // What would make `map` show the live nodes.
   MapDelta changes_to(const ClusterMap& map) const;
