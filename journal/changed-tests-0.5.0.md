@@ -115,3 +115,4 @@ A tester (a model) who wrote none of these read them.
 | `Timeshift.AFullBufferHalts…`, `room_test`, the store's outage after a backlog | A new rule, shared set-up, and a harder timing | Not checked |
 | `random-faults.test.ts`, again | With no quorum, the frame at which a viewer was let go [needs no acknowledgement](going-on-unsaved.md) | Sound: it had demanded a rewind that the order forbids. `letting_go.txt` forbids it |
 | The two tests of a full buffer | One ordinary test, of the known bug's length and for every promise | Not checked |
+| `HandshakePools.TakeUrgentStepsFirst…` | Renamed, as urgent steps are now of two ranks. It checks the order of all three | Not checked |
