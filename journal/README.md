@@ -77,6 +77,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Routes over zones](zone-routes.md) | The director names each band's heir in another zone, and a zone's listed students are an audience of their own |
 | [A reserve for a zone](zone-reserve.md) | A cluster admits what it was built to carry without its largest zone, and a loss spends the reserve |
 | [Severed zones](severed-zones.md) | Edges witness for each other in place of the director. It replaces part of stranded edges |
+| [Refusals with room](refusals-with-room.md) | A player asks again where it was declined, a stall is no shortage, and companions keep their own zones' routes |
 | [Near sources](near-sources.md) | Deadlines follow the round trip, an edge takes its own zone first, and caches share lectures out |
 | [Sleeping links](sleeping-links.md) | A link with no stream does not beat |
 | [Watching a folder](watching-a-folder.md) | A few edges check a large media folder for all nodes |

@@ -116,3 +116,4 @@ A tester (a model) who wrote none of these read them.
 | `random-faults.test.ts`, again | With no quorum, the frame at which a viewer was let go [needs no acknowledgement](going-on-unsaved.md) | Sound: it had demanded a rewind that the order forbids. `letting_go.txt` forbids it |
 | The two tests of a full buffer | One ordinary test, of the known bug's length and for every promise | Not checked |
 | `HandshakePools.TakeUrgentStepsFirst…` | Renamed, as urgent steps are now of two ranks. It checks the order of all three | Not checked |
+| The scenarios' `refuses` | It names a shortage, as a full edge does. Without one, a seek is now [only declined](refusals-with-room.md). No scenario's lines changed | Not checked |

@@ -18,7 +18,7 @@ The largest zone's servers were cut from everything at 336 s.
 
 The four edges that were left each counted 21 to 23 refusals with no shortage and no cause. The one whose counters we read in full had booked a fifth of its room.
 By reading, only one path does that: `Connections::check_at_door` declines a request once an edge holds `crowded_from` viewers.
-Our guess is that the victims put every surviving edge over that mark before a new director could raise it, 3.6 s after the cut. That is untested and unmended.
+Our guess is that the victims put every surviving edge over that mark before a new director could raise it, 3.6 s after the cut. That was [confirmed in simulation, and mended](refusals-with-room.md).
 We did not run the whole night with this cut, as it would most likely have shown the same refusals at ten times the price.
 
 An edge with 3,100 viewers kept its machine 37 to 40% busy, and its tunnel took 0.42 of a core. A generator with 3,300 was 31 to 45% busy, with 0.33 to 0.53 for its tunnel.
