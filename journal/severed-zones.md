@@ -53,6 +53,20 @@ Before edges preferred their own zone's stream servers, nearly the same runs sho
   An edge now remembers the silence for as long as it can have cost a save.
 - **The questions had carried the director's orders.** It only answers, so without them a stranded edge heard of its drain up to 0.5 s later, and two tests failed. It now tells the edge at once.
 
+## With thousands of viewers
+
+The simulation hid a burst, as code takes no time there. With 7,400 real players, 2,400 were offered an edge in one instant. About 550 stayed, and 330 of them failed a second time.
+That fits a timing fault, which we inferred and did not trace: an answer 70 ms late misses the old edge's schedule, and the round trip that it leaves makes the next request too early.
+
+| Change | Viewers, cores | Offers completed | All saved again, s |
+|---|---|---|---|
+| None | 7,400, 6 | 3,253 of 4,730, with a later freeze's | 7.5 |
+| Players ask again on the same connection, and offers are spread over 2 s | 14,700, 8 | 6,181 of 6,208 | 5.1 |
+| Also: 4 s, turns for viewers with no stream, and a first offer that names the standby's edge | 14,700, 8 | 6,158 of 6,178 | 7.8 |
+
+Each is one run, and no change was measured alone. The last step answers [a run with 46,000](zones-on-one-machine.md#on-20-cores), where the handovers took eight more cores for four seconds.
+At 14,700 it shows only its cost. Asking at most five times is a guess: one late answer spoils two requests.
+
 ## Limits
 
 - A link that has not been used yet cannot sign in at a severed edge. The page keeps asking the edge that served it.
