@@ -52,4 +52,31 @@ The student's features were to leave starts, freezes and merging no worse. We ra
 | `weak` | 10, 11 | 0 | **0.07, 0.21**, 0 | 0 | 0 |
 
 The median seek on `fibre` took 0.36 to 0.41 s, where it took 0.31 to 0.35. 50 s is too short to compare merging on the slower links.
-**On `weak` the new player froze for 1.1 s in 20 minutes, and the old one not at all.** It also showed more: 491 to 503 kbit/s, against 448 to 474. We have not traced it.
+**On `weak` the new player froze for 1.1 s in 20 minutes, and the old one not at all.** It also showed more: 491 to 503 kbit/s, against 448 to 474.
+
+## The freezes on `weak`
+
+**They were a regression.** We ran e8075461 and 295779f7 in turn on 32 cores, three rounds of 26 sittings each, with `--profiles weak` and the seeds 101 to 178.
+
+| Chromium, 128 minutes each | Freezes in each round | kbit/s | Within 500 ms, of 156 |
+|---|---|---|---|
+| e8075461 | 0, 1, 1 | 457 to 463 | 78 |
+| 295779f7 | 4, 8, 5 | 483 to 493 | 82 |
+
+Each lasted 152 to 253 ms, and began 1.7 to 2.9 s after an action. We first blamed messages of nine frames. A trace of one freeze showed the opposite.
+A stream that waits for a classmate now goes one frame a message, where it went five. Those five had made a slow link look jittery, so the player kept a cushion for a lost packet before it stepped up.
+Without them it stepped up at the first key frame. That sent 39 kB at once into a queue of 31, and no frame came for 590 ms.
+
+So the share of the link that a rendition takes now counts as a risk of loss, as jitter does. On a model link whose queue holds a key frame but not a step, 8 of 10 starts froze before, and none does now.
+With a queue of 250 ms, which none of the model's larger key frames fits, it was 9 and is 1. The test uses the first.
+
+**The change was not timed in Chromium.** These are four rounds with the core in Node.js, side by side on four cores. Each has 30 students with a classmate, a start and a seek, and 44 s.
+
+| Servers, rule for renditions | Freezes, ms | kbit/s | Within 500 ms, of 240 |
+|---|---|---|---|
+| 0.4.0, old | None | 403 to 410 | 125 |
+| 0.5.0, old | 161, 162, 164, 178, 184 | 444 to 453 | 124 |
+| 0.5.0, new | **484** | 438 to 439 | 126 |
+
+The early freezes are gone. The one that is left began 8 s after an action, and we have not traced it. So **"no worse than 0.4.0" is not shown.**
+Two earlier comparisons had no result, as the machine stood still for up to 419 and 120 ms. They had 12 and 7 freezes with the old rule, and 12 and 6 with the new.

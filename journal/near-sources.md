@@ -58,3 +58,21 @@ The pauses probably cost the share at home too, as a player who waits asks a sec
 BBR stays, also because Reno slows down on a lossy link. Not tried: beginning with BBR, and using Reno while a link is busy and loses nothing.
 
 With 128-byte frames, and the servers and the store 120 ms away, 400 viewers again had no refusal and no violation.
+
+## Restarting BBR
+
+BBR pauses when its least round trip is 10 s old. Choosing Reno and then BBR again on the open socket restarts that clock, and keeps the window.
+So a link between nodes that are at least 20 ms apart does that every 5 s, at a moment when nothing waits in its socket. One that never keeps up still gets its pause.
+We did not build a change to Reno on busy links: it needs rules for "busy" and "lossy", and a light link pauses too.
+
+`benchmarks/zones/run.sh distant 0.005 --ramp 10`, old and new in turn on four cores, with the seeds 1, 2 and 3:
+
+| | Refused | Late starts | First frame at p99.9, ms | Frames from the student's own zone, % |
+|---|---|---|---|---|
+| Before | 0, 15, 0 | 2, 1, 3 | 532, 650, 627 | 99.27, 99.57, 98.84 |
+| After | 0 | 0 | 196, 199, 234 | 100 |
+
+That is 400 viewers, and no larger run was made. **The aim of 150 ms is still missed.** The median is about 130 ms in both.
+
+With 1% loss on those 80 ms, and 300 starts, there were 3 refusals before and 4 after (one run each, on busy cores). We did not trace them.
+Nor did we measure a distant link that is nearly full, where each restart may overshoot.
