@@ -117,3 +117,10 @@ A tester (a model) who wrote none of these read them.
 | The two tests of a full buffer | One ordinary test, of the known bug's length and for every promise | Not checked |
 | `HandshakePools.TakeUrgentStepsFirst…` | Renamed, as urgent steps are now of two ranks. It checks the order of all three | Not checked |
 | The scenarios' `refuses` | It names a shortage, as a full edge does. Without one, a seek is now [only declined](refusals-with-room.md). No scenario's lines changed | Not checked |
+
+## The time until all are saved again
+
+| Test | Change | Verdict |
+|---|---|---|
+| The report's `saved_again_ms` | [Leaves out](zones-on-one-machine.md#on-20-cores) waits that begin in the second of a return, and a save that is itself acknowledged within 3 s | **Narrower.** Violations are counted as before |
+| `scenarios.test.ts` | Its edge admits a handover for the time that was asked | Not checked |

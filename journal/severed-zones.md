@@ -65,7 +65,8 @@ That fits a timing fault, which we inferred and did not trace: an answer 70 ms l
 | Also: 4 s, turns for viewers with no stream, and a first offer that names the standby's edge | 14,700, 8 | 6,158 of 6,178 | 7.8 |
 
 Each is one run, and no change was measured alone. The last step answers [a run with 46,000](zones-on-one-machine.md#on-20-cores), where the handovers took eight more cores for four seconds.
-At 14,700 it shows only its cost. Asking at most five times is a guess: one late answer spoils two requests.
+At 14,700 it shows only its cost. In the next large run 97% of all offers were completed, against 74%, but other changes to moves had landed too.
+**That isolation still broke the rate, and seven saves waited over 5 s where one had.** So the longer spread has not shown that it pays. Asking at most five times is a guess: one late answer spoils two requests.
 
 ## Limits
 

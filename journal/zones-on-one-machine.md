@@ -50,3 +50,28 @@ From 10 to 30 s after a return, 98.8 to 99.1% of starts were at home. We did not
 At e70ff5a1, `run.sh kill,isolate,freeze,cut 0.65 --ramp 240 --round-trip 0 --seed 9331` reached 51,500 viewers, and **failed**: 343 rate, 23 start and 2,139 resume violations, and 15 refusals.
 Victims went on within 0.74 s of the kill, 1.30 s of the freeze and 1.72 s of the cut, whose zone held only one replica. All were saved again 21 s after the kill, and 40 s after the isolation.
 The examples that we read all date from the isolation's first seconds. Nothing was traced.
+
+## On 20 cores
+
+The machine's other twelve were compiling. Each run was made once, and all are listed but one that was stopped after a profile. "Mends" are [the two steps for severed zones](severed-zones.md#with-thousands-of-viewers).
+
+| Mends | Rows | Viewers | Delays | Busiest cores | Result |
+|---|---|---|---|---|---|
+| None | `isolate`, `freeze` | 14,600 | No | 6 of 6 | **36,938 violations**, 17 of order, and 38 refusals |
+| None | The same | 7,400 | No | 3.9 of 6 | **91 of rate**, the first as the frozen zone woke. The host took up to 16% |
+| First | `isolate` | 14,700 | No | 5.9 of 8 | No violation or refusal |
+| First | All four | 8,800 to 9,700 | Yes | 5.0 of 10 | No violation or refusal. Victims went on within 2.00 s (freeze), 0.55 (kill) and 1.46 (cut). No larger size was tried |
+| First | All four | 44,300 to 49,200 | No | 18.6 of 20 | **33,022 of rate, 338 of start, one of resume, one viewer sent back, and 90 refusals** |
+| Both | `isolate` | 14,700 | No | 6.1 of 8 | **282 of rate**, in windows that ended after the trace did. The host took up to 17% |
+| Both | All four | 45,700 to 50,800 | No | 18.8 of 20 | **46,666 of rate, 449 of start, eight of resume, and 53 refusals.** Frames stopped for 58 bystanders |
+
+The last is `run.sh cut,kill,isolate,freeze 0.64 --ramp 240 --round-trip 0 --examples 20000`, at b07d74dd. Victims went on within 2.55 s of the cut, 1.26 s of the kill and 2.94 s of the freeze,
+whose zone held one replica. No position was lost and nobody went back. The last waits for a save ended 8.4, 1.2 and 10.4 s after those, and 29.6 s after the isolation, which had all the refusals.
+Each fault made 13 to 36 starts late in its first seconds. Most other violations began at a zone's return, or during the isolation's handovers.
+
+**Where the cores go.** In the first large run the calm cluster and its generators took nine. After each loss *and* each return they took five or six more for 20 s, which is the time in which
+standbys follow a new route. The run opened 423,000 connections. A frozen zone wakes into that, and here its work takes cores from the other zones.
+Keeping a standby that is still good would spare most of those handshakes, but would part companions. We did not build it.
+
+**"Saved again" was partly a wrong measure.** It was the end of the last wait of over a second, so in the run with delays, whose slowest save took 1.07 s, it read 54 s.
+It now leaves out a save that is itself acknowledged within 3 s, and waits that begin in the second of the return. It still counts a paused viewer who finds out late that their edge is silent.
