@@ -114,3 +114,5 @@ A profile then showed two things. Handshakes were a third of it, as an edge's fi
 Now a renewed pass asks for a standby, Boost.JSON decodes into a buffer on the stack, and a hold is replaced in its place. In one profile each, the handshake threads fell from 175 to 25 µs a victim, and the rest from 394 to 233.
 
 On a new slice, in turns, 0.4.0 took 1,073, 943 and 930 µs, and this version 343, 486 and 294. **That is 38%.** The aim of a quarter is missed. Opening victims' streams in larger batches was not tried.
+
+At `295779f7`, on a third slice and in turns, 0.4.0 took 695, 854 and 930 µs, and this version 196, 243 and **556**. That is 40% in all, and 60% in the last pair.
