@@ -10,6 +10,12 @@
 #include "base/core/promises.h"
 
 namespace convoy::net {
+namespace {
+
+// Half of the time after which BBR would pause.
+constexpr Duration kRestartEvery = 5s;
+
+}  // namespace
 
 void restart_bbr(int socket) {
   std::array<char, 16> present{};
@@ -29,7 +35,7 @@ Time put_off_pause(Time now, int socket) {
   if (std::chrono::microseconds(tcp.tcpi_min_rtt) < promise::kLateFrame) return kNever;
   if (tcp.tcpi_notsent_bytes > 0) return now;
   restart_bbr(socket);
-  return now + 5s;
+  return now + kRestartEvery;
 }
 
 }  // namespace convoy::net
