@@ -271,6 +271,16 @@ TEST(Shortage, NobodyGoesBackHoweverDeepAnEdgesBacklog) {
   }
 }
 
+// With these seeds, links stay full for so long that their edges no longer see a backlog.
+TEST(Shortage, NobodyGoesBackWhileAnEdgesLinkStaysFull) {
+  for (const std::uint32_t seed : {8, 117}) {
+    Crowded crowded(kOverstatedEdgeLink, kNodes, 30, seed);
+    crowded.simulation.finish();
+    EXPECT_GT(total(crowded.cluster, &EdgeStats::unsaved), 0) << seed;
+    EXPECT_EQ(crowded.rewinds(), 0) << seed;
+  }
+}
+
 // The store fails two seconds after a backlog, and a stream server two seconds after that.
 TEST(Shortage, AStoreThatFailsJustAfterABacklogLeavesNoVictimWaiting) {
   for (const auto fail : {&Cluster::kill, &Cluster::freeze, &Cluster::isolate}) {

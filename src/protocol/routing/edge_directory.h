@@ -56,6 +56,8 @@ class EdgeDirectory {
   // While its last save was failing it reached no quorum, and another edge did, or most zones fell
   // silent. It is known before `stranded` or `severed`.
   virtual bool others_can_save(Time now) const = 0;
+  // Another edge reached the store when it last got a word through, however long that took.
+  virtual bool others_lately_saved(Time /*now*/) const { return false; }
   // Before the first map, a route to this edge alone.
   virtual wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const = 0;
   // The edge where a stream at `position` belongs, if that is another and has room for it.

@@ -36,6 +36,12 @@ bool Witnesses::others_can_save(Time now) const {
   return was_unheard || (reached_by_any_ >= since && reached() < since);
 }
 
+bool Witnesses::others_lately_saved(Time now) const {
+  return std::ranges::any_of(witnesses_, [now](const auto& entry) {
+    return entry.second.could_save && entry.second.heard >= now - promise::kRecovery;
+  });
+}
+
 bool Witnesses::unheard() const { return silent_since_ <= read_until_ - kRoundsToAnswer * kRound; }
 
 bool Witnesses::severed() const { return silent_since_ <= read_until_ - kLongestSave; }
@@ -128,6 +134,7 @@ void Witnesses::on_message(Time now, LinkId link, Encoding /*encoding*/, std::st
   if (!testimony.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
   witness->has_answered = true;
   witness->heard = now;
+  witness->could_save = testimony.reached_ago_us() * 1us <= kFreshReach;
   // The answer may have been held up for any time, so its age counts from the question.
   reached_by_any_ = std::max(reached_by_any_, witness->asked - testimony.reached_ago_us() * 1us);
 }

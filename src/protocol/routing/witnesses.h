@@ -26,6 +26,7 @@ class Witnesses final : public LinkHandler {
 
   // As EdgeDirectory has them.
   bool others_can_save(Time now) const;
+  bool others_lately_saved(Time now) const;
   bool severed() const;
   // It is severed, or will be unless somebody answers soon.
   bool unheard() const;
@@ -44,6 +45,7 @@ class Witnesses final : public LinkHandler {
     Time asked = Time::min();
     bool has_answered = false;  // Since then.
     Time heard = Time::min();
+    bool could_save = false;  // By that answer.
   };
 
   Time reached() const;

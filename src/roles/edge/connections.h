@@ -45,7 +45,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   }
   Viewer* find(LinkId link) override;
   void serve(Time now, Viewer& viewer) override;
-  bool backlogged() const override { return admission_.room().backlogged(); }
+  bool backlogged(Time now) const override { return shedding_.backlogged(now); }
   bool overloaded(Time now) const override { return shedding_.overloaded(now); }
 
   void handle(Time now, Viewer& viewer, const wire::Play& play);

@@ -71,7 +71,7 @@ void Saving::on_save_answered(Time now, LinkId link, std::uint64_t viewing,
   if (no_quorum && viewer->victim.sent_away()) return;
   // One who has dialled anew may not have heard it.
   if (no_quorum && listener_.overloaded(now)) sender_.tell(now, *viewer, wire::Overloaded{});
-  if (no_quorum && (viewer->writer->held_up() || listener_.backlogged()))
+  if (no_quorum && (viewer->writer->held_up() || listener_.backlogged(now)))
     return sender_.tell(now, *viewer, viewer->writer->ticket_to_repeat());
   if (saved != nullptr) viewer->acknowledged = saved->position;
   Recovery::on_save_answered(now, *viewer, answer);

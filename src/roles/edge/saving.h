@@ -17,8 +17,8 @@ class Saving {
     virtual void serve(Time now, Viewer& viewer) = 0;
     virtual void refuse(Time now, Viewer& viewer, wire::RefusalReason reason,
                         wire::Shortage short_of) = 0;
-    // As Room has it.
-    virtual bool backlogged() const = 0;
+    // A save that fails now says nothing of the store, as this edge's own load is in its way.
+    virtual bool backlogged(Time now) const = 0;
     // As Shedding has it.
     virtual bool overloaded(Time now) const = 0;
 

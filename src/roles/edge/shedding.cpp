@@ -13,13 +13,18 @@ constexpr Duration kLookEvery = 25ms;
 
 }  // namespace
 
+// The room loses sight of a link that stays full. It then shows in a store that only others reach.
+bool Shedding::backlogged(Time now) const {
+  return admission_.room().backlogged() || (overloaded(now) && directory_.others_lately_saved(now));
+}
+
 Time Shedding::poll(Time now) {
   if (now < next_look_) return next_look_;
   const Room& room = admission_.room();
   const bool must_shed = admission_.look(now);
   // A cut leaves a backlog too, but closes no guard.
   const bool by_load = overloaded(now) || room.guard() != Shortage::kNone;
-  if (must_shed || (by_load && room.backlogged())) overloaded_until_ = now + promise::kRateWindow;
+  if (must_shed || (by_load && backlogged(now))) overloaded_until_ = now + promise::kRateWindow;
   if (must_shed) {
     sender_.tell_all(now, fed_viewers(), wire::Overloaded{});
     if (began_ == kNever) began_ = next_shed_ = now;

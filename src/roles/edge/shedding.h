@@ -34,6 +34,8 @@ class Shedding {
   Shortage short_of() const { return short_of_; }
   // It has had a backlog, which may still stall its viewers.
   bool overloaded(Time now) const { return now < overloaded_until_; }
+  // It still has one.
+  bool backlogged(Time now) const;
   Time poll(Time now);
 
  private:
