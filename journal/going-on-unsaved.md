@@ -29,3 +29,22 @@ An edge that freezes within 10 s of its overload is wrongly excused, and with no
 With [the second save gathered](a-cheaper-night.md#newcomers-forced-the-stores-syncs) again, for one trial, that test sent nobody back where it had sent 17. The trial was not run without the fix, and the save is still prompt.
 
 **A changed test.** `random-faults.test.ts` demanded an acknowledgement after every `detached`, which with no quorum is the bug. It now excuses the one frame at which a viewer was let go, if the store lacked its quorum during that stall.
+
+## A link that stays full
+
+A rush of 30 times what three edges' overstated links carry sent viewers back with a healthy store. An edge's saves timed out behind its own frames, while its room, which watches only viewers on streams, saw no backlog.
+So it said `no_quorum`. Its `overloaded` did not help viewers whose stall had begun elsewhere or with `edge_stalled`, and it lapsed 10 s after the last backlog that the room saw.
+
+Its witnesses knew better. Now an overloaded edge also counts as backlogged while one of them has said, in the last 3 s, that it reaches the store. It then answers with tickets, and stays overloaded.
+
+| Further evidence of a backlog | Seeds with rewinds | Rewinds |
+|---|---|---|
+| None | 7 of 100 | 580 |
+| `others_can_save`, or no server echoes orders in time | 2 of 100. A witness's delayed answer is too old for it | 19 |
+| Most servers echo late | 4 of those 7 | 439 |
+| A witness's last word | None of 100, but seed 117 of 61 more | 4 |
+| **The same, which also renews the overload** | None of 200 | 0 |
+
+**Left.** The links still stay full, with seed 8 for the whole minute, and viewers stall. A lone edge has no witness, though 30 seeds sent nobody back there.
+An edge that is cut from the store within 10 s of an overload counts as overloaded until the cut ends. If a witness dies with the quorum just after its word, an overloaded edge says `no_quorum` up to 3 s later.
+Those two are by reading. No real processes were run.
