@@ -4,7 +4,7 @@
 
     git grep -E 'constexpr Duration k' COMMIT -- src | wc -l
 
-This gives 265 at 3915fcf, 293 at e8075461 and 332 at 14da61da. The changes below leave 296. **The aim is missed.**
+This gives 265 at 3915fcf, 293 at e8075461 and 332 at 14da61da. The changes below leave 296, and restarting BBR adds one. **The aim is missed.**
 
 The count includes figures that follow from others, so deriving one does not lower it. Only deleting a name does.
 Lines that have a number of their own are counted by `constexpr (Duration|auto) k\w+ *=.*[0-9](ms|s|min|h|us)\b`: 223, 249, 284 and now 253.
