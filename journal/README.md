@@ -118,7 +118,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The other place](other-place.md) | Play always plays, and every kept place is offered. Why the rules of consent went |
 | [Paused pictures](paused-pictures.md) | A second connection fetches the sharpest frame, and a clean link steps up in 2 to 4 s |
 | [Waiting pages](waiting-pages.md) | A page offers Play at the release by a timer, and asks nothing then |
-| [Beside hls.js](links.md) | Quicker starts on poor links, slower seeks on good ones, and more freezes on `mobile` |
+| [Beside hls.js](links.md) | Quicker starts on poor links, slower seeks on good ones, and more freezes on `mobile`. 0.5.0 freezes more than 0.4.0 on `weak`, and takes more streams |
 
 ## Lectures and the library
 
