@@ -38,6 +38,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
 | [seed-4401491](seed-4401491.md) | A start is late when a stream server and then its edge go deaf | open | One first frame after 683 ms |
 | [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | open | none |
+| [seed-1402572](seed-1402572.md) | Viewers go back while three returned replicas wait for a fourth | open | Saving stopped for 14 s, 9 s of them with four of five replicas running. Twelve viewers went back |
+| [seed-1402757](seed-1402757.md) | A newcomer who acts three times in 32 ms is refused for slots | open | One refusal |
+| [seed-1408202](seed-1408202.md) | A seek is late when its edge dies while another is frozen | open | One first frame after 510 ms |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
