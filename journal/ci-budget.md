@@ -84,3 +84,5 @@ Would the timed tests be crowded? Each was run on as many cores as it now gets, 
 | Optimising the sanitized tests' own code, or a build without the fuzzer's counters | We guessed at a half. A profile gives unoptimised code 8 to 21% of three long tests, and the fuzzer's callbacks 1% |
 | Faster compiling | The whole release build is 3,600 processor-seconds, so under two minutes |
 | Compiling beside the timed tests | It would crowd them |
+
+The whole then passed in 1,253 s at d3e48222, in a fresh clone on 32 cores (one run). The packages were installed and most of the release build was cached, which saved perhaps three minutes.

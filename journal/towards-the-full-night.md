@@ -143,3 +143,13 @@ One night at 14da61da, with seed 9404, **failed**: 87,438 rate and 404 start vio
 First frames took 606 ms at p99.9. The mean was 13.3 busy cores, as in the nights that passed, but the busiest 10 s had 28.2, against 17. The host took up to 29% of 10 s.
 The first rate violations' windows end at 744 s. We did not check that the stolen time fell then.
 This is the only whole night since zones were added, so a regression is not ruled out. We did not run it again.
+
+## A whole night on the last code
+
+One night at d3e48222, with seed 9405, **failed** too: 261,871 rate violations, 1,428 late starts, 19 late or missing saves, and 28 refusals. No frame of 1.2 billion was wrong.
+All of it came between 352 and 420 s, long before the first fault. The host took up to 49% of 10 s. The report does not say when, so that cause is likely but not shown.
+
+The three faults then brought no violation, and their 6,851 victims went on within 1.28 s. The mean was 12.7 busy cores, as in the nights that passed.
+First frames took 1,122 ms at p99.9. Streams were 54.8% in the rush, over the limit of 54.3%.
+
+We did not run it again. To rule out a regression, run f8ce9f7a and this code in turn beside a rival that takes a set share of the cores. The report should also say when the host took its time.
