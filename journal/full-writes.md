@@ -71,6 +71,18 @@ The unchanged code took 262 and 274 on this machine in the hour before, so no ga
 
 All refusals were `edge_full`, and everybody played in the measured span. That edge took 58 to 65% of its cores. We neither traced the refusals nor ran the older build there.
 
+## Again on an idle machine
+
+These ran in turn at `d3e48222`, with no other work on the machine.
+
+| Seed | Edge | Stream servers | Convoy | nginx with a cache | Ratio | Refusals, violations |
+|---|---|---|---|---|---|---|
+| 1 | 150 | 65 | 215 | 440 | 0.489 | 0, 0 |
+| 2 | 156 | 67 | 223 | 430 | 0.519 | 0, 0 |
+| 3 | 155 | 69 | 224 | 481 | 0.466 | 0, 0 |
+
+10,000 viewers on four cores took 251 and 213 in two runs, with no refusal or violation. Our own time limit cut a third off just before its report.
+
 ## A lead
 
 The benchmark writes its recordings frame by frame, which probably leaves small folios in the page cache. On a copy made by `cp`, the unchanged servers took 73 against 86, in one pair.
