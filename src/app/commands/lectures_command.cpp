@@ -8,7 +8,6 @@
 #include "adapters/ingest/extras.h"
 #include "adapters/ingest/fingerprint.h"
 #include "adapters/ingest/text.h"
-#include "adapters/media/bucket.h"
 #include "adapters/media/catalogue.h"
 #include "adapters/media/description.h"
 #include "adapters/media/largest_frames.h"
@@ -18,6 +17,8 @@
 #include "adapters/uploads/uploads.h"
 #include "app/cli/command.h"
 #include "app/commands/lecture_options.h"
+#include "app/commands/lectures_copy.h"
+#include "app/commands/lectures_remove.h"
 #include "app/commands/tell_edges.h"
 
 namespace convoy::media {
@@ -89,34 +90,8 @@ std::unique_ptr<const uploads::Objects> objects_of(const Storage& storage,
   return uploads::open_objects(cluster ? cluster->library : Config::Library(), storage);
 }
 
-// Before their lectures, as the folder may be retired once those are copied.
-void copy_originals(const MediaFolder& folder, const uploads::Objects& bucket) {
-  const std::filesystem::path originals = folder.local_folder() / uploads::kOriginals;
-  if (!exists(originals)) return;
-  const auto objects = objects_of(folder, std::nullopt);
-  for (const auto& parts : std::filesystem::directory_iterator(originals)) {
-    uploads::Uploads(*objects).copy_original(parts.path().filename(), bucket);
-  }
-}
-
-void copy_lectures(const Storage& storage, const std::optional<Config>& cluster,
-                   const Options& options) {
-  const auto* bucket = dynamic_cast<const Bucket*>(&storage);
-  if (bucket == nullptr) throw std::runtime_error("set library.bucket to the store to copy to");
-  copy_originals(MediaFolder(options.from), *objects_of(storage, cluster));
-  bucket->copy_from(MediaFolder(options.from),
-                    [&](const Lecture& lecture) { print_changed(lecture, options); });
-}
-
 int enforce(const std::optional<Config>& cluster, LectureId id, const Edition& closing) {
   return !cluster || tell_edges_of_closing(*cluster, id, closing) ? 0 : kUnconfirmed;
-}
-
-// A damaged lecture must be removable all the same.
-std::string original_of(const Storage& storage, LectureId id) try {
-  return storage.describe(id).original;
-} catch (const std::exception&) {
-  return "";
 }
 
 void write_original(const Storage& storage, const std::optional<Config>& cluster,
@@ -140,17 +115,6 @@ int take_course_over(const Storage& storage, const Options& options) {
   for (const Lecture& lecture : taken) print_changed(lecture, options);
   std::cerr << fmt::format("Lectures taken over: {}.\n", taken.size());
   return catalogue->unreadable.empty() ? 0 : 2;
-}
-
-int remove_lecture(const Storage& storage, const std::optional<Config>& cluster,
-                   const Options& options) {
-  const std::string original = original_of(storage, options.id);
-  const Edition removal = storage.remove(options.id);
-  std::cerr << fmt::format("Removed lecture {}.\n", options.id);
-  if (options.json) std::cout << nlohmann::json{{"removed", options.id}} << '\n';
-  const int code = enforce(cluster, options.id, removal);
-  if (!original.empty()) uploads::Uploads(*objects_of(storage, cluster)).delete_original(original);
-  return code;
 }
 
 int change_lecture(const Storage& storage, const std::optional<Config>& cluster,
@@ -256,7 +220,13 @@ Command::Action define_lectures(CLI::App& app) {
     }
     const auto storage =
         open_storage(save->parsed() || original->parsed() ? Access::kRead : Access::kWrite);
-    if (remove->parsed()) return remove_lecture(*storage, open_storage.cluster(), *options);
+    if (remove->parsed()) {
+      const auto cluster = open_storage.cluster();
+      return remove_lecture(*storage, *objects_of(*storage, cluster), cluster, options->id,
+                            options->json)
+                 ? 0
+                 : kUnconfirmed;
+    }
     if (restored->parsed()) return begin_generation(*storage, open_storage.cluster());
     if (edit->parsed() || replace->parsed()) {
       if (replace->parsed() && request->file.empty()) throw std::runtime_error("name a file");
@@ -270,7 +240,8 @@ Command::Action define_lectures(CLI::App& app) {
     } else if (take->parsed()) {
       return take_course_over(*storage, *options);
     } else if (copy->parsed()) {
-      copy_lectures(*storage, open_storage.cluster(), *options);
+      copy_library(options->from, *storage, *objects_of(*storage, open_storage.cluster()),
+                   [&](const Lecture& lecture) { print_changed(lecture, *options); });
     } else if (measure->parsed()) {
       return complete_lectures(*storage, *options, "measure", record_largest_frames);
     } else if (extras->parsed()) {
