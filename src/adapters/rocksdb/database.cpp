@@ -96,16 +96,22 @@ rocksdb::Status open_database(const std::filesystem::path& folder,
                               std::unique_ptr<rocksdb::DB>& database) {
   database.reset();
   rocksdb::DB* opened = nullptr;
-  rocksdb::Status status = rocksdb::DB::Open(database_options(), folder, &opened);
+  rocksdb::Options options = database_options();
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  rocksdb::Status status = rocksdb::DB::Open(options, folder, &opened);
   database.reset(opened);
   return status;
 }
 
+// RocksDB gives it no code of its own.
+bool is_device_error(const rocksdb::Status& status) {
+  return status.IsIOError() && status.ToString().ends_with(std::generic_category().message(EIO));
+}
+
+// A file's footer has no checksum, so damage there reads as a feature that RocksDB lacks.
 bool is_damage(const rocksdb::Status& status) {
-  // A file's footer has no checksum, so damage there reads as a feature that RocksDB lacks. And it
-  // gives a bad sector no code of its own.
   return status.IsCorruption() || status.IsPathNotFound() || status.IsNotSupported() ||
-         (status.IsIOError() && status.ToString().ends_with(std::generic_category().message(EIO)));
+         is_device_error(status);
 }
 
 }  // namespace convoy::store

@@ -21,6 +21,8 @@ inline constexpr std::string_view kIdentityKey = "\xff/identity";
 // if RocksDB has passed over a stretch of its write-ahead log, as it does with one that is zeroed.
 // Its value is the head of the log of changes.
 inline constexpr std::string_view kSealPrefix = "\xff/seal/";
+// Present once the folder must have a receipt (receipt.h).
+inline constexpr std::string_view kHasReceiptKey = "\xff/receipt";
 // Each erasure is also under this prefix, so that opening need not look in every slot.
 inline constexpr std::string_view kErasurePrefix = "\xff/erased/";
 // Present while deleted students' bytes may still be in the files.
@@ -39,11 +41,14 @@ std::uint64_t trailing_number(std::string_view bytes);
 std::uint64_t random_name();
 
 rocksdb::Options database_options();
+// It drops for good whatever follows a bad record of the log, so `examine` the folder first.
 rocksdb::Status open_database(const std::filesystem::path& folder,
                               std::unique_ptr<rocksdb::DB>& database);
 rocksdb::Status write_synced(rocksdb::DB& database, rocksdb::WriteBatch& batch);
 
-// Whether the files are at fault, so that trying again cannot help. A full disk is no damage.
+// EIO: a bad sector, or else a device that is away for a moment.
+bool is_device_error(const rocksdb::Status& status);
+// Whether a read shows the files to be at fault. A full disk is no damage.
 bool is_damage(const rocksdb::Status& status);
 
 }  // namespace convoy::store

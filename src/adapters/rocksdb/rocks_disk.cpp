@@ -10,6 +10,7 @@
 
 #include "adapters/backups/backup_file.h"
 #include "adapters/rocksdb/database.h"
+#include "adapters/rocksdb/receipt.h"
 #include "adapters/rocksdb/salvage.h"
 #include "base/core/invariant.h"
 #include "protocol/positions/old_formats.h"
@@ -79,25 +80,38 @@ void RocksDisk::reopen(Saved done) {
 rocksdb::Status RocksDisk::open() {
   const std::unique_lock lock(database_mutex_);
   purger_.stop();
-  const auto attempt = [this] {
-    rocksdb::Status status = open_database(folder_, database_);
-    if (status.ok()) status = inspect();
-    return status.ok() ? take_over_old_contents() : status;
-  };
-  rocksdb::Status status =
-      damaged_ || awaits_salvage(folder_) ? rocksdb::Status::Corruption("in its files") : attempt();
-  if (is_damage(status)) {
-    spdlog::error("store: {} is damaged, so it is being rebuilt: {}", folder_.string(),
-                  status.ToString());
-    database_.reset();
-    status = salvage(folder_);
-    damaged_ = !status.ok();
-    if (status.ok()) status = attempt();
+  database_.reset();
+  rocksdb::Status status;
+  rocksdb::Status files =
+      damaged_ || awaits_salvage(folder_)
+          ? rocksdb::Status::Corruption("in its files")
+          : examine(folder_, doubted_ ? Examination::kEveryBlock : Examination::kSeal);
+  if (files.ok()) {
+    status = open_examined();
+    if (!status.ok()) database_.reset();
+    // Opening writes too, and a write that fails says nothing against the files.
+    files = is_device_error(status) ? examine(folder_, Examination::kEveryBlock) : status;
   }
+  if (is_damage(files)) {
+    spdlog::error("store: {} is damaged, so it is being rebuilt: {}", folder_.string(),
+                  files.ToString());
+    status = salvage(folder_);
+    if (status.ok()) status = open_examined();
+  } else if (!files.ok()) {
+    status = files;
+  }
+  if (status.ok()) damaged_ = doubted_ = false;
   // Old files still show the students whom it has erased.
   if (status.ok() && knows_erasure(*database_)) discard_damaged_files(folder_);
   if (!status.ok()) database_.reset();
   return status;
+}
+
+rocksdb::Status RocksDisk::open_examined() {
+  rocksdb::Status status = open_database(folder_, database_);
+  if (status.ok()) status = inspect();
+  if (status.ok()) status = begin_receipts(folder_, seal_);
+  return status.ok() ? take_over_old_contents() : status;
 }
 
 rocksdb::Status RocksDisk::inspect() {
@@ -162,7 +176,9 @@ rocksdb::Status RocksDisk::write(rocksdb::WriteBatch& batch, std::string changes
   if (seal_ == 0) batch.Put(kFormatKey, kFormat);
   batch.Delete(numbered_key(kSealPrefix, seal_));
   batch.Put(numbered_key(kSealPrefix, ++seal_), ChangeLog::encode(head));
+  batch.Put(kHasReceiptKey, "");
   rocksdb::Status status = write_synced(*database_, batch);
+  if (status.ok()) status = write_receipt(folder_, seal_);
   if (status.ok()) log_.advance(head);
   return status;
 }
@@ -174,7 +190,7 @@ void RocksDisk::report(std::function<void(Time)> callback) {
 bool RocksDisk::try_write(const std::function<rocksdb::Status()>& work) {
   if (failing_) return false;
   const rocksdb::Status status =
-      damaged_ ? rocksdb::Status::Corruption("a scan has failed") : work();
+      damaged_ || doubted_ ? rocksdb::Status::Aborted("a scan has failed") : work();
   if (!status.ok()) fail(status);
   failing_ = !status.ok();
   return status.ok();
@@ -460,7 +476,7 @@ void RocksDisk::verify(Saved done) {
 
 std::nullopt_t RocksDisk::fail(const rocksdb::Status& status) {
   spdlog::error("store: {}", status.ToString());
-  if (is_damage(status)) damaged_ = true;
+  if (is_damage(status)) (is_device_error(status) ? doubted_ : damaged_) = true;
   return std::nullopt;
 }
 

@@ -61,6 +61,7 @@ class RocksDisk final : public Disk {
   };
 
   rocksdb::Status open();
+  rocksdb::Status open_examined();
   rocksdb::Status inspect();
   rocksdb::Status take_over_old_contents();
   rocksdb::Status write(rocksdb::WriteBatch& batch, std::string changes = {});
@@ -87,6 +88,7 @@ class RocksDisk final : public Disk {
   std::string state_at_start_;
   std::atomic<std::uint64_t> identity_ = 0;
   std::atomic<bool> damaged_ = false;
+  std::atomic<bool> doubted_ = false;  // The device has failed a call, perhaps only once.
 
   // The committing thread alone replaces the database, so only scans lock to use it.
   std::shared_mutex database_mutex_;

@@ -323,7 +323,7 @@ void discard_damaged_files(const fs::path& folder) {
 
 bool awaits_salvage(const fs::path& folder) {
   std::error_code ignored;
-  return fs::exists(folder / kWaiting, ignored) ||
+  return (fs::exists(folder / kWaiting, ignored) && !fs::is_empty(folder / kWaiting, ignored)) ||
          (!fs::exists(folder / "CURRENT", ignored) && fs::exists(folder, ignored) &&
           !(files_in(folder, ".sst").empty() && files_in(folder, ".log").empty()));
 }

@@ -1,0 +1,12 @@
+#pragma once
+
+namespace convoy::testing {
+
+// While it lives, every fsync and fdatasync fails with EIO.
+class FailingSyncs {
+ public:
+  FailingSyncs();
+  ~FailingSyncs();
+};
+
+}  // namespace convoy::testing
