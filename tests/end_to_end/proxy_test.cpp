@@ -49,10 +49,12 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
 
   std::vector<std::string> proxy_command(const std::string& name, std::vector<std::string> flags) {
     const auth::KeyFolder keys{cluster_.config().keys.folder};
-    flags.insert(flags.begin(),
-                 {"proxy", GetParam(), "--certificate",
-                  write("site.pem", read_file(keys.certificate()) + read_file(keys.private_key())),
-                  "--authority", write("authority.crt", operate({"keys", "authority"}))});
+    flags.insert(flags.begin(), {"proxy", GetParam(), "--certificate",
+                                 write("site.pem", read_file(keys.certificate()) +
+                                                       read_file(keys.private_key()))});
+    if (cluster_.config().cluster.encrypt)
+      flags.insert(flags.end(),
+                   {"--authority", write("authority.crt", operate({"keys", "authority"}))});
     return command_for(name, operate(flags));
   }
 
@@ -412,6 +414,47 @@ INSTANTIATE_TEST_SUITE_P(Real, Proxy, testing::Values("nginx", "haproxy"),
                          [](const auto& each) { return std::string(each.param); });
 
 // The test's own address is listed for the south, which has one edge and a proxy of its own.
+// With no TLS behind the proxy, a frozen studio's kernel still takes its requests.
+class TwoStudios : public Proxy {
+ protected:
+  void lay_out() override { cluster_.config().cluster.encrypt = false; }
+
+  // The first has a mount of its own.
+  void start_studios() {
+    cluster_.add_node("studio");
+    cluster_.start(cluster_.add_node("studio"));
+    const std::filesystem::path library = std::exchange(cluster_.config().library.folder, mount_);
+    std::filesystem::create_directory_symlink(library, mount_);
+    cluster_.start("studio-1");
+    cluster_.config().library.folder = library;
+    stop_proxy();
+    start_proxy();
+  }
+
+  void expect_teachers_served() {
+    const std::string teacher = token_for({.student = "ada", .courses = {"17"}, .teacher = true});
+    for (int request = 0; request < 10; ++request)
+      ASSERT_EQ(get("/v1/studio/course?course=17", teacher, 40s).status, 200);
+  }
+
+  const std::filesystem::path mount_ = folder_.path() / "mount";
+};
+
+TEST_P(TwoStudios, OneThatHasLostItsLibraryIsPassedOver) {
+  start_studios();
+  std::filesystem::remove(mount_);
+  std::filesystem::create_symlink(mount_, mount_);
+  expect_teachers_served();
+}
+
+TEST_P(TwoStudios, AFrozenOneIsPassedOver) {
+  start_studios();
+  cluster_.inject("studio-1", SIGSTOP);
+  expect_teachers_served();
+}
+
+INSTANTIATE_TEST_SUITE_P(Real, TwoStudios, testing::Values("nginx"));
+
 class ZoneProxy : public Proxy {
  protected:
   void lay_out() override {

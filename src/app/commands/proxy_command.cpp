@@ -102,6 +102,10 @@ constexpr const char* kNginxStudios =
       proxy_pass {scheme}://convoy_any_studio{path};
       client_max_body_size 0;
       proxy_request_buffering off;
+      proxy_send_timeout 30s;
+      proxy_read_timeout {patience};
+      proxy_next_upstream error timeout http_503;
+      proxy_next_upstream_tries {tries};
     }}
 )";
 
@@ -175,6 +179,11 @@ backend convoy_any_edge
 # These have no health check: a draining edge is not ready, and still serves.
 {backends})";
 
+std::string nginx_server(const Plan::Node& node, std::string_view passed_over_for) {
+  return fmt::format("    server {0} fail_timeout={1};\n    server {0} backup max_fails=0;\n",
+                     node.address, passed_over_for);
+}
+
 std::string for_nginx(const Plan& plan) {
   constexpr int kConnections = 8000;  // For each worker, within the usual limit on open files.
   const char* scheme = plan.edges_name.empty() ? "http" : "https";
@@ -183,19 +192,22 @@ std::string for_nginx(const Plan& plan) {
   std::string locations;
   for (const Plan::Node& edge : plan.edges) {
     copy_servers += fmt::format("    server {} max_fails=0;\n", edge.address);
-    servers += fmt::format("    server {0} fail_timeout=5s;\n    server {0} backup max_fails=0;\n",
-                           edge.address);
+    servers += nginx_server(edge, "5s");
     locations += fmt::format("    location {}/edges/{}/ {{ proxy_pass {}://{}/; }}\n", plan.prefix,
                              edge.name, scheme, edge.address);
   }
   std::string studios;
   if (!plan.studios.empty()) {
-    for (const Plan::Node& studio : plan.studios)
-      studios += fmt::format("    server {};\n", studio.address);
-    studios = "  upstream convoy_any_studio {\n" + studios + "  }\n";
-    for (const char* path : kStudioPaths) {
-      locations += fmt::format(kNginxStudios, "prefix"_a = plan.prefix, "path"_a = path,
-                               "scheme"_a = scheme);
+    for (const Plan::Node& studio : plan.studios) studios += nginx_server(studio, "30s");
+    studios =
+        "  upstream convoy_any_studio {\n    zone convoy_any_studio 1m;\n" + studios + "  }\n";
+    // Only silence shows nginx a frozen studio, and only changes to lectures may take long.
+    for (const auto& [path, patience] : {std::pair{kStudioPaths[0], "30s"},
+                                         {kStudioPaths[1], "2m"},
+                                         {"/v1/studio/course", "30s"}}) {
+      locations +=
+          fmt::format(kNginxStudios, "prefix"_a = plan.prefix, "path"_a = path, "scheme"_a = scheme,
+                      "patience"_a = patience, "tries"_a = plan.studios.size());
     }
   }
   const std::string tls = fmt::format(
