@@ -413,7 +413,6 @@ TEST_P(Proxy, LaunchesAtOncePassOverTwoEdgesWithoutThePlatformsKeys) {
 INSTANTIATE_TEST_SUITE_P(Real, Proxy, testing::Values("nginx", "haproxy"),
                          [](const auto& each) { return std::string(each.param); });
 
-// The test's own address is listed for the south, which has one edge and a proxy of its own.
 // With no TLS behind the proxy, a frozen studio's kernel still takes its requests.
 class TwoStudios : public Proxy {
  protected:
@@ -455,6 +454,7 @@ TEST_P(TwoStudios, AFrozenOneIsPassedOver) {
 
 INSTANTIATE_TEST_SUITE_P(Real, TwoStudios, testing::Values("nginx"));
 
+// The test's own address is listed for the south, which has one edge and a proxy of its own.
 class ZoneProxy : public Proxy {
  protected:
   void lay_out() override {

@@ -106,6 +106,11 @@ void http(std::string_view input) {
       net::split_tokens(request->header("sec-websocket-protocol"));
     }
   }
+  if (net::RequestParser parser(net::RequestParser::Body::kInParts);
+      parse_in_pieces(parser, input)) {
+    const std::size_t bytes = parser.take_body_part().size();
+    invariant(bytes == parser.stated_length().value_or(bytes), "a body has its stated length");
+  }
   if (net::ResponseParser parser; parse_in_pieces(parser, input)) {
     check_limit(parser.take_response().headers);
   }

@@ -270,6 +270,7 @@ class InAFolder(unittest.TestCase):
         for token, status in (("none", 401), (self.student, 403), (self.token("bea", self.course, "--preview"), 403), (other, 403)):
             expect(status, token, self.course, owners + members + courses + uploads)
             self.assertEqual(self.create(3, token).status, status)
+        self.assertEqual(self.create(3, "none").json["code"], "unauthorized")
         expect(404, other, "other", owners + members)
         expect(403, other, "other", [("POST", f"/v1/studio/take-over?from={self.course}&", None)])
         self.assertEqual(self.overview(), before)

@@ -17,10 +17,22 @@ namespace urls = boost::urls;
 
 constexpr std::string_view kLastChunk = "0\r\n\r\n";
 
+// Beast's own reserves whatever length the sender states.
+struct GrowingBody : http::string_body {
+  // NOLINTNEXTLINE(readability-identifier-naming): Beast asks for this name.
+  struct reader : http::string_body::reader {
+    using http::string_body::reader::reader;
+    static void init(const boost::optional<std::uint64_t>& /*length*/,
+                     boost::beast::error_code& error) {
+      error = {};
+    }
+  };
+};
+
 // Beast's limit on a head covers only what one call leaves unparsed. It has none for a trailer or
 // for the lines between chunks, and throws on a long field. So it never sees more than may come.
 template <bool kIsRequest>
-struct LimitedParser : http::parser<kIsRequest, http::string_body> {
+struct LimitedParser : http::parser<kIsRequest, GrowingBody> {
   static constexpr std::size_t kMaxBodyBytes =
       kIsRequest ? kMaxHttpRequestBodyBytes : kMaxHttpResponseBodyBytes;
 
@@ -39,9 +51,9 @@ struct LimitedParser : http::parser<kIsRequest, http::string_body> {
         this->put(boost::asio::buffer(bytes.data(), std::min(bytes.size(), allowed)), error);
     used_bytes += used;
     const bool overlong = error == http::error::need_more && bytes.size() >= allowed;
-    const std::size_t framing_bytes = used_bytes - this->get().body().size();
+    const std::size_t framing_bytes = used_bytes - taken_bytes - this->get().body().size();
     if (error == http::error::header_limit || error == http::error::body_limit || overlong ||
-        framing_bytes > kMaxHttpHeaderBytes + kMaxBodyBytes) {
+        framing_bytes > kMaxHttpHeaderBytes + kMaxBodyBytes + taken_bytes) {
       state = ParseState::kTooLarge;
     } else if (error && error != http::error::need_more) {
       state = ParseState::kMalformed;
@@ -61,6 +73,7 @@ struct LimitedParser : http::parser<kIsRequest, http::string_body> {
   }
 
   std::size_t used_bytes = 0;
+  std::size_t taken_bytes = 0;  // Of the body, in parts.
   HttpFields headers;
 };
 
@@ -106,10 +119,25 @@ void append_header(std::string& head, std::string_view name, std::string_view va
 
 struct RequestParser::Beast : LimitedParser<true> {};
 
-RequestParser::RequestParser() : beast_(std::make_unique<Beast>()) {}
+RequestParser::RequestParser(Body body) : beast_(std::make_unique<Beast>()) {
+  if (body == Body::kInParts) beast_->body_limit(std::numeric_limits<std::uint64_t>::max());
+}
+
 RequestParser::~RequestParser() = default;
 
 std::size_t RequestParser::put(std::span<const char> bytes) { return beast_->feed(bytes, state_); }
+
+bool RequestParser::has_head() const { return beast_->is_header_done(); }
+
+std::optional<std::uint64_t> RequestParser::stated_length() const {
+  const auto stated = beast_->content_length();
+  return stated ? std::optional(*stated) : std::nullopt;
+}
+
+std::string RequestParser::take_body_part() {
+  beast_->taken_bytes += beast_->get().body().size();
+  return std::exchange(beast_->get().body(), {});
+}
 
 bool RequestParser::keep_alive() const { return beast_->keep_alive(); }
 
@@ -121,7 +149,7 @@ std::optional<HttpRequest> RequestParser::take_request() {
   HttpRequest request{.method = message.method_string(),
                       .path = std::move(*path),
                       .headers = std::move(beast_->headers),
-                      .body = std::move(message.body())};
+                      .body = take_body_part()};
   auto fields = parse_query(query);
   if (!fields) return std::nullopt;
   request.query = std::move(*fields);
@@ -165,10 +193,12 @@ std::string format_request(std::string_view method, std::string_view target,
 std::string format_response_head(const HttpResponse& response, bool keep_alive) {
   const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
   std::string head = fmt::format("HTTP/1.1 {} {}\r\n", response.status, reason);
-  append_header(head, "Content-Type", response.content_type);
-  append_header(
-      head, "Content-Length",
-      std::to_string(response.stream ? response.stream->size() : response.content().size()));
+  if (http::int_to_status(response.status) != http::status::no_content) {
+    append_header(head, "Content-Type", response.content_type);
+    append_header(
+        head, "Content-Length",
+        std::to_string(response.stream ? response.stream->size() : response.content().size()));
+  }
   append_header(head, "Connection", keep_alive ? "keep-alive" : "close");
   append_header(head, "X-Content-Type-Options", "nosniff");
   if (response.allow_any_origin) {

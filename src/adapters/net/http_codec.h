@@ -20,13 +20,21 @@ enum class ParseState : std::uint8_t { kIncomplete, kDone, kMalformed, kTooLarge
 // Each parser reads one message. `put` returns how many bytes it used.
 class RequestParser {
  public:
-  RequestParser();
+  // A body that is taken in parts may have any length.
+  enum class Body : std::uint8_t { kWhole, kInParts };
+
+  explicit RequestParser(Body body = Body::kWhole);
   ~RequestParser();
   std::size_t put(std::span<const char> bytes);
   ParseState state() const { return state_; }
+  bool has_head() const;
+  // The rest need the head.
   bool keep_alive() const;
+  std::optional<std::uint64_t> stated_length() const;
   // Nothing if the target is not one that HttpRequest allows.
   std::optional<HttpRequest> take_request();
+  // What has come since the last call.
+  std::string take_body_part();
 
  private:
   struct Beast;

@@ -8,6 +8,11 @@ constexpr std::size_t kNetworkBytes = 8;
 
 }  // namespace
 
+boost::asio::ip::address unmapped(const boost::asio::ip::address& peer) {
+  if (!peer.is_v6() || !peer.to_v6().is_v4_mapped()) return peer;
+  return make_address_v4(boost::asio::ip::v4_mapped, peer.to_v6());
+}
+
 void Strangers::add(LinkId id, boost::asio::ip::address from) {
   if (from.is_v6()) {
     auto bytes = from.to_v6().to_bytes();

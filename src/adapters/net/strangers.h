@@ -9,6 +9,9 @@
 
 namespace convoy::net {
 
+// A socket that listens on [::] shows an IPv4 peer as ::ffff:192.0.2.1.
+boost::asio::ip::address unmapped(const boost::asio::ip::address& peer);
+
 // Accepted connections that may be closed to make room. No address has a limit of its own, since a
 // whole campus may share one. The address that holds the most gives up its oldest, so a flood
 // closes its own connections.

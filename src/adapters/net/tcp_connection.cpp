@@ -269,10 +269,7 @@ std::optional<asio::ip::address> TcpConnection::remote_address() const {
   asio::ip::tcp::endpoint endpoint;
   socklen_t size = endpoint.capacity();
   if (::getpeername(socket_, endpoint.data(), &size) != 0) return std::nullopt;
-  // A socket that listens on [::] shows an IPv4 peer as ::ffff:192.0.2.1.
-  const asio::ip::address address = endpoint.address();
-  if (!address.is_v6() || !address.to_v6().is_v4_mapped()) return address;
-  return asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6());
+  return unmapped(endpoint.address());
 }
 
 std::string TcpConnection::peer() const {

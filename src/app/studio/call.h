@@ -61,6 +61,10 @@ inline net::HttpResponse json_response(const nlohmann::json& value, int status =
           .body = value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
 }
 
+inline net::HttpResponse refuse(const Refusal& refusal) {
+  return json_response({{"code", refusal.code}, {"detail", refusal.what()}}, refusal.status);
+}
+
 inline Refusal no_such_route() {
   return {404, "not_found", "no such path, or not with this method"};
 }

@@ -1,23 +1,23 @@
 #include "app/studio/http_server.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http.hpp>
 #include <future>
 #include <list>
 #include <thread>
 
 #include "adapters/net/http_codec.h"
+#include "app/studio/call.h"
+#include "app/studio/open_sockets.h"
 #include "base/config/config.h"
 
 namespace convoy::studio {
 namespace {
 
 namespace asio = boost::asio;
-namespace http = boost::beast::http;
 using asio::ip::tcp;
 using boost::system::error_code;
 using Clock = std::chrono::steady_clock;
@@ -31,11 +31,11 @@ constexpr Duration kLinger = 2s;
 // A socket, perhaps with TLS, whose blocking calls end at a deadline.
 class Stream {
  public:
-  Stream(tcp::socket accepted, const tcp& protocol, const std::stop_token& stop)
-      : socket_(io_, protocol, accepted.release()), stop_(stop) {
+  Stream(tcp::socket accepted, const tcp& protocol) : socket_(io_, protocol, accepted.release()) {
     socket_.set_option(tcp::no_delay(true));
   }
 
+  tcp::socket& socket() { return socket_; }
   void allow(Duration time) { deadline_ = Clock::now() + time; }
 
   bool begin_tls(const net::Tls& settings) {
@@ -69,9 +69,10 @@ class Stream {
       error = its_error;
       count = its_count;
     });
-    while (!io_.stopped()) {
-      if (stop_.stop_requested() || Clock::now() > deadline_) socket_.close();
-      io_.run_for(100ms);
+    io_.run_until(deadline_);
+    if (!io_.stopped()) {
+      ::shutdown(socket_.native_handle(), SHUT_RDWR);
+      io_.run();
     }
     return count;
   }
@@ -79,96 +80,90 @@ class Stream {
   asio::io_context io_{1};
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
-  std::stop_token stop_;
   Clock::time_point deadline_;
 };
 
 // One request.
 class Exchange final : public Body {
  public:
-  Exchange(Stream& stream, boost::beast::flat_buffer& unread) : stream_(stream), unread_(unread) {
-    parser_.header_limit(net::kMaxHttpHeaderBytes);
-    parser_.body_limit(std::numeric_limits<std::uint64_t>::max());
-  }
+  Exchange(Stream& stream, boost::beast::flat_buffer& unread) : stream_(stream), unread_(unread) {}
 
-  std::optional<net::HttpRequest> read_header() {
+  // Nothing if the connection is over. It answers a bad head itself.
+  std::optional<net::HttpRequest> read_head() {
     stream_.allow(kTimeForHeader);
-    while (!parser_.is_header_done()) {
-      if (!advance()) return std::nullopt;
+    while (!parser_.has_head() && advance()) {
     }
-    const auto& header = parser_.get();
-    const std::string_view target = header.target();
-    const std::size_t mark = target.find('?');
-    net::HttpRequest request{.method = header.method_string(),
-                             .path = std::string(target.substr(0, mark))};
-    if (mark != std::string_view::npos) request.query = net::parse_form(target.substr(mark + 1));
-    for (const auto& field : header) {
-      request.headers.emplace(boost::to_lower_copy(std::string(field.name_string())),
-                              field.value());
+    if (broken_) return std::nullopt;
+    if (parser_.state() == net::ParseState::kTooLarge) {
+      answer(refuse({431, "too_large", "a request may have 16 KiB of headers"}));
+      return std::nullopt;
     }
-    awaits_consent_ = request.header("expect") == "100-continue";
+    auto request =
+        parser_.state() == net::ParseState::kMalformed ? std::nullopt : parser_.take_request();
+    if (!request) {
+      answer(refuse({400, "invalid", "this is not a valid HTTP request"}));
+      return std::nullopt;
+    }
+    awaits_consent_ = request->header("expect") == "100-continue";
+    head_only_ = request->method == "HEAD";
+    keep_alive_ = parser_.keep_alive();
     return request;
   }
 
-  std::optional<std::uint64_t> length() const override {
-    const auto stated = parser_.content_length();
-    return stated ? std::optional(*stated) : std::nullopt;
-  }
+  std::optional<std::uint64_t> length() const override { return parser_.stated_length(); }
 
   std::string read(std::size_t most) override {
     stream_.allow(net::kExchangeTimeout);
     if (std::exchange(awaits_consent_, false)) stream_.write("HTTP/1.1 100 Continue\r\n\r\n");
-    std::string bytes(std::min<std::uint64_t>(most, length().value_or(most)), '\0');
-    auto& room = parser_.get().body();
-    room = {.data = bytes.data(), .size = bytes.size()};
-    while (!done() && room.size > 0 && advance()) stream_.allow(net::kExchangeTimeout);
-    bytes.resize(bytes.size() - room.size);
+    std::string bytes = std::move(surplus_);
+    while (bytes.size() < most && advance()) {
+      bytes += parser_.take_body_part();
+      stream_.allow(net::kExchangeTimeout);
+    }
+    surplus_ = bytes.substr(std::min(most, bytes.size()));
+    bytes.resize(bytes.size() - surplus_.size());
     return bytes;
   }
 
-  bool done() const override { return parser_.is_done(); }
+  bool done() const override {
+    return parser_.state() == net::ParseState::kDone && surplus_.empty();
+  }
 
   // False if the connection is over.
-  bool answer(const net::HttpResponse& response) {
-    const bool stays = done() && parser_.keep_alive();
-    http::response<http::empty_body> header(static_cast<http::status>(response.status), 11);
-    for (const auto& [name, value] : response.headers) header.set(name, value);
-    header.set("Access-Control-Allow-Origin", "*");
-    header.set("Access-Control-Expose-Headers", "*");
-    header.set("Cache-Control", "no-store");
-    header.set("X-Content-Type-Options", "nosniff");
-    header.keep_alive(stays);
-    if (header.result() != http::status::no_content) {
-      header.set(http::field::content_type, response.content_type);
-      header.content_length(response.content().size());
-    }
-    std::ostringstream text;
-    text << header.base();
-    if (parser_.get().method() != http::verb::head) text << response.content();
+  bool answer(net::HttpResponse response) {
+    const bool stays = done() && keep_alive_;
+    response.allow_any_origin = true;
+    response.headers["Access-Control-Expose-Headers"] = "*";
+    response.headers["Cache-Control"] = "no-store";
+    std::string text = net::format_response_head(response, stays);
+    if (!head_only_) text += response.content();
     stream_.allow(net::kExchangeTimeout);
-    if (!stream_.write(text.view())) return false;
+    if (!stream_.write(text)) return false;
     stream_.allow(kLinger);
     while (!done() && !broken_) stream_.read_some(unread_.prepare(kReadBytes), broken_);
     return stays;
   }
 
  private:
+  // False if nothing more will come of this request.
   bool advance() {
-    error_code error = http::error::need_more;
-    if (unread_.size() > 0 && !broken_) unread_.consume(parser_.put(unread_.data(), error));
-    if (error != http::error::need_more) {
-      if (error != http::error::need_buffer) broken_ = error;
-    } else if (!broken_) {
+    if (broken_ || parser_.state() != net::ParseState::kIncomplete) return false;
+    const std::span bytes(static_cast<const char*>(unread_.data().data()), unread_.size());
+    const std::size_t used = bytes.empty() ? 0 : parser_.put(bytes);
+    unread_.consume(used);
+    if (used == 0 && parser_.state() == net::ParseState::kIncomplete)
       unread_.commit(stream_.read_some(unread_.prepare(kReadBytes), broken_));
-    }
-    return !broken_;
+    return true;
   }
 
   Stream& stream_;
   boost::beast::flat_buffer& unread_;
-  http::request_parser<http::buffer_body> parser_;
+  net::RequestParser parser_{net::RequestParser::Body::kInParts};
+  std::string surplus_;  // Parsed beyond what the handler has asked for.
   error_code broken_;
   bool awaits_consent_ = false;
+  bool head_only_ = false;
+  bool keep_alive_ = false;
 };
 
 tcp::endpoint endpoint_of(asio::io_context& io, const Address& address) {
@@ -200,26 +195,34 @@ class HttpServer::State {
         tcp::socket socket = acceptor_.accept();
         connections.remove_if(
             [](const auto& one) { return one.wait_for(0s) == std::future_status::ready; });
-        if (connections.size() == kMostConnections) continue;
+        // One that was broken to make room keeps its thread for as long as its handler hangs.
+        if (connections.size() == 2 * kMostConnections) continue;
+        auto stream = std::make_unique<Stream>(std::move(socket), endpoint_.protocol());
         connections.push_back(
-            std::async(std::launch::async, &State::serve, this, std::move(socket), stop));
+            std::async(std::launch::async, &State::serve, this, std::move(stream)));
       } catch (const std::exception&) {
         std::this_thread::sleep_for(10ms);  // Out of descriptors or threads, or stopping.
       }
     }
+    sockets_.break_all();
   }
 
-  void serve(tcp::socket socket, const std::stop_token& stop) const {
-    Stream stream(std::move(socket), endpoint_.protocol(), stop);
-    stream.allow(kTimeForHeader);
-    if (tls_ && !stream.begin_tls(tls_)) return;
+  void serve(std::unique_ptr<Stream> stream) {
+    OpenSockets::Entry entry(sockets_, stream->socket());
+    stream->allow(kTimeForHeader);
+    if (tls_ && !stream->begin_tls(tls_)) return;
     for (boost::beast::flat_buffer unread;;) {
-      Exchange exchange(stream, unread);
-      const auto request = exchange.read_header();
-      if (!request || !exchange.answer(handler_(*request, exchange))) return;
+      Exchange exchange(*stream, unread);
+      const auto request = exchange.read_head();
+      if (!request) return;
+      entry.set_busy(true);
+      net::HttpResponse response = handler_(*request, exchange);
+      entry.set_busy(false);
+      if (!exchange.answer(std::move(response))) return;
     }
   }
 
+  OpenSockets sockets_{kMostConnections};
   const net::Tls tls_;
   const Handler handler_;
   asio::io_context io_;

@@ -19,8 +19,13 @@ std::shared_ptr<const media::Storage> library_of(const Config& config) {
   return media::open_storage(config.library, media::User::kCommand);
 }
 
-net::HttpResponse refuse(const Refusal& refusal) {
-  return json_response({{"code", refusal.code}, {"detail", refusal.what()}}, refusal.status);
+net::HttpResponse refuse_bearer(const TokenFault& fault) {
+  const net::HttpResponse plain = refuse_token(fault);
+  net::HttpResponse response =
+      refuse({plain.status, plain.status == 401 ? "unauthorized" : "unavailable",
+              std::string(fault.message)});
+  response.headers = plain.headers;
+  return response;
 }
 
 }  // namespace
@@ -56,7 +61,7 @@ net::HttpResponse Studio::answer(const net::HttpRequest& request, Body& body) tr
   }
   const TokenVerdict verdict = cluster_.judge(request.bearer_token());
   const auto* grant = std::get_if<Grant>(&verdict);
-  if (grant == nullptr) return refuse_token(std::get<TokenFault>(verdict));
+  if (grant == nullptr) return refuse_bearer(std::get<TokenFault>(verdict));
   if (!grant->teacher) return refuse({403, "not_teacher", "the token is not a teacher's"});
   tend_spare_file(storage_->local_folder());
   return route({request, body, *grant});
