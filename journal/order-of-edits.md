@@ -93,10 +93,10 @@ A teacher gives up on a frozen studio, edits at another, and edits again. The fi
 | It names the edition | A studio's new copies are an edition too, so a teacher who allowed downloads and then trimmed would lose to them by chance |
 | **It names the *revision*: the last edition that did not only bring copies** | One comparison, inside the conditional write. A take-over names a hash of its lectures' revisions, and each write checks its own |
 
-The page reads the revision at the press, and not when it drew the form. So a colleague's earlier edit is no conflict, and every try at another studio names the same one.
+The page reads the revision at the press, and not when it drew the form. It [compares the form's own field](bugs/open-editor-overwrites-colleagues-edit.md), so a colleague's earlier edit of another is no conflict. Every try at another studio names the same one.
 If an answer was lost, the second try is told that the lecture has changed, which is true.
 
-Left: 0.4.0's command drops the revision, so two of its edits look alike. And tus gives the deletion of an upload no way to name one.
+Left: 0.4.0's command drops the revision, so two of its edits look alike.
 
 ## Conditions
 

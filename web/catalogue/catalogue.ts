@@ -6,11 +6,10 @@ import { ignoreStrayClicks } from "../player/ui/stray-clicks.js";
 import { FRAMED } from "../player/ui/visibility.js";
 import { LANGUAGE, translate, WORDS } from "../player/words/words.js";
 import { followKeptLink, keepLink, keepLinkIfRefused, linksCanWork } from "./kept-link.js";
-import { openCatalogue } from "./launch-handover.js";
 import { addressOf, parameter, part, setParameter } from "./page.js";
 import { Shelf } from "./shelf.js";
 import { Stage } from "./stage.js";
-import { findSignIn, signOut } from "./token.js";
+import { findSignIn, goSignedIn, signOut } from "./token.js";
 
 const SEARCH_DELAY_MS = 150;
 const REFRESH_MS = 20_000;
@@ -94,8 +93,7 @@ class CoursePage {
       if (!link || event.ctrlKey || event.metaKey || event.shiftKey) return;
       if (link.id === "manage" && !FRAMED) return;
       event.preventDefault();
-      // A frame may have no storage in which the next page could find the sign-in.
-      if (link.id === "manage") return openCatalogue(new URL(link.href), this.api.token);
+      if (link.id === "manage") return goSignedIn(new URL(link.href), this.api.token);
       history.pushState(history.state, "", link.href);
       this.show();
       void this.stage.player?.play();
@@ -131,7 +129,7 @@ class CoursePage {
 
 async function run(token: string, launched: boolean): Promise<void> {
   part("#sign-out").hidden = false;
-  part("#sign-out").onclick = signOut;
+  part("#sign-out").onclick = () => signOut(addressOf());
   part("#manage").hidden = claimsOf(token).teacher !== true;
   const api = new Api(new URL(location.href), { token });
   await followKeptLink(api, launched);

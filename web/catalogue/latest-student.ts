@@ -1,4 +1,5 @@
-// Who signed in last at this browser. It can only take a sign-in away, and no edge reads it.
+// Who signed in last at this browser, and the key under which its tabs keep their tokens. It can
+// only take a sign-in away, and no edge reads it.
 // A tab's own storage cannot say: in Chromium a page of its history may see an old copy of that.
 
 import { studentOf } from "../player/claims.js";
@@ -16,35 +17,56 @@ function markOf(token: string | undefined): string {
   );
 }
 
-function marksInCookies(): string[] {
+function inCookies(): string[] {
   try {
     return [...document.cookie.matchAll(new RegExp(`(?:^| )${NAME}=(\\w+)`, "g"))].map(
-      ([, mark]) => mark!,
+      ([, note]) => note!,
     );
   } catch {
     return [];
   }
 }
 
-/** Undefined if the browser keeps no word of anyone, as after it has been closed. */
-export function isLatest(token?: string): boolean | undefined {
-  const marks = marksInCookies();
-  if (marks.length > 0) return marks.every((mark) => mark === markOf(token));
+function inStorage(): string[] {
   try {
-    const mark = localStorage.getItem(NAME);
-    return mark === null ? undefined : mark === markOf(token);
+    const note = localStorage.getItem(NAME);
+    return note === null ? [] : [note];
   } catch {
-    return undefined;
+    return [];
   }
 }
 
+function notes(): { mark?: string; key?: string }[] {
+  const cookies = inCookies();
+  return (cookies.length > 0 ? cookies : inStorage()).map((note) => {
+    const [mark, key] = note.split("_");
+    return { mark, key };
+  });
+}
+
+/** Undefined if the browser keeps no word of anyone, as after it has been closed. */
+export function isLatest(token?: string): boolean | undefined {
+  const all = notes();
+  return all.length === 0 ? undefined : all.every(({ mark }) => mark === markOf(token));
+}
+
+/** A frame may see two, each in a cookie. They are gone once somebody else, or nobody, is latest. */
+export function keysOfLatest(): string[] {
+  return notes().flatMap(({ key }) => key ?? []);
+}
+
 export function makeLatest(token?: string): void {
+  const mark = markOf(token);
+  const old = notes().find((note) => note.mark === mark)?.key;
+  if (old && isLatest(token)) return;
+  const key = old ?? crypto.getRandomValues(new BigUint64Array(2)).join("x");
+  const note = mark === NOBODY ? mark : `${mark}_${key}`;
   try {
     // A frame that is denied the site's own cookie may still have one under its course page.
     for (const scope of ["", "; Partitioned"]) {
-      document.cookie = `${NAME}=${markOf(token)}; Secure; SameSite=None${scope}`;
+      document.cookie = `${NAME}=${note}; Secure; SameSite=None${scope}`;
     }
-    if (marksInCookies().length === 0) localStorage.setItem(NAME, markOf(token));
+    if (inCookies().length === 0) localStorage.setItem(NAME, note);
   } catch {
     // The sign-in then lasts as long as its page.
   }

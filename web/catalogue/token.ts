@@ -1,12 +1,11 @@
 import { delay, HttpError } from "../player/api.js";
-import { expiryOf, permitTheSame } from "../player/claims.js";
 import { openChannel } from "../player/storage.js";
 import { messageForSignIn } from "../player/ui/messages.js";
 import { WORDS } from "../player/words/words.js";
-import { isLatest, makeLatest } from "./latest-student.js";
+import { dropTokens, keepToken, keptToken, passOn } from "./kept-tokens.js";
+import { isLatest, keysOfLatest, makeLatest } from "./latest-student.js";
 import { takeLaunch } from "./launch-handover.js";
 
-const NEWEST = "convoy.token";
 const CHANNEL = "convoy.tabs";
 // A tab in the background may be slow to wake.
 const ASK_TABS_MS = 2000;
@@ -20,41 +19,32 @@ interface Word {
 }
 
 const channel = openChannel(CHANNEL);
+const ending = new AbortController();
+/** Once it is aborted, the page does nothing more with its token, and does not ask before it goes. */
+export const SIGNED_OUT = ending.signal;
 
 function tell(word: Word): void {
   channel?.postMessage(word);
 }
 
-function newestOfTab(): string | undefined {
-  try {
-    return sessionStorage.getItem(NEWEST) ?? undefined;
-  } catch {
-    return undefined;
-  }
-}
-
-function signIn(token: string): void {
-  makeLatest(token);
-  try {
-    sessionStorage.setItem(NEWEST, token);
-  } catch {
-    // A browser that blocks other sites' cookies denies storage to a course page's frame.
-  }
-}
-
 /** In every tab of this browser, and every page of their history. */
-export function signOut(): void {
+export function signOut(next: string): void {
   makeLatest();
-  location.replace("./");
+  dropTokens();
+  location.replace(next);
 }
 
-/** Each page of the history has the token under which it was opened, as each course has its own. */
-function keptToken(): string | undefined {
-  const [own, newest] = [history.state as unknown, newestOfTab()].map((token) =>
-    typeof token === "string" && isLatest(token) ? token : undefined,
-  );
-  const renewed = own && newest && expiryOf(own) < Date.now() && permitTheSame(own, newest);
-  return renewed ? newest : (own ?? newest);
+/** To another of the site's pages. Unlike a launch, this can never begin a sign-in that has ended. */
+export function goSignedIn(address: URL, token: string): void {
+  passOn();
+  // A frame may have no storage in which the next page could find the sign-in.
+  if (top !== self) address.hash = `carried=${token}`;
+  location.replace(address);
+}
+
+function carriedToken(fragment: URLSearchParams): string | undefined {
+  const token = top !== self && fragment.get("carried");
+  return token && isLatest(token) !== false ? token : undefined;
 }
 
 function askTabs(question: string): Promise<string | undefined> {
@@ -94,7 +84,7 @@ function cameFrom(link: string, token: string): boolean {
 }
 
 async function openLink(link: string, say: (text: string) => void): Promise<string> {
-  const kept = keptToken();
+  const kept = await keptToken();
   if (kept && cameFrom(link, kept)) return kept;
   // Even if the link is refused, somebody else is at the browser.
   if (isLatest(link) === false) makeLatest();
@@ -124,12 +114,21 @@ function watchOver(token: string): void {
   const name = crypto.getRandomValues(new Uint32Array(4)).join("-");
   markLinks(name);
   const leave = (): void => {
+    ending.abort();
     document.body.hidden = true;
     location.reload();
   };
   // Back may bring the page whole from the browser's cache, and it heard nothing there.
   window.addEventListener("pageshow", ({ persisted }) => persisted && !isLatest(token) && leave());
-  const check = (): unknown => isLatest(token) === false && !document.body.hidden && leave();
+  let [key] = keysOfLatest();
+  const check = (): void => {
+    if (SIGNED_OUT.aborted) return;
+    if (isLatest(token) === false) return leave();
+    if (key === keysOfLatest()[0]) return;
+    // Two tabs that sign in together may each make a key, and only one of them stays.
+    [key] = keysOfLatest();
+    void keepToken(token).then(passOn);
+  };
   document.addEventListener("visibilitychange", check);
   setInterval(check, WATCH_MS);
   if (!channel) return;
@@ -161,13 +160,18 @@ export async function findSignIn(say: (text: string) => void): Promise<SignIn> {
   try {
     arrived = link
       ? await openLink(link.trim(), say)
-      : (launch ?? (opener && (await askTabs(opener))));
+      : (launch ?? carriedToken(fragment) ?? (opener && (await askTabs(opener))));
   } catch (error) {
     return { launched: false, refusal: (error as Error).message };
   }
-  if (arrived) signIn(arrived);
-  const token = arrived || keptToken();
-  history.replaceState(token ?? null, "");
-  if (token) watchOver(token);
+  if (arrived) makeLatest(arrived);
+  const token = arrived || (await keptToken());
+  if (token) {
+    watchOver(token);
+    await keepToken(token);
+    if (arrived) passOn();
+  } else {
+    dropTokens();
+  }
   return { token, launched: Boolean(link ?? launch) };
 }

@@ -3,16 +3,7 @@
 import type { Viewing } from "../player/core/viewing.js";
 
 export type Write = (event: string, ...values: (string | number | boolean)[]) => void;
-
-const CRC_TABLE = Array.from({ length: 256 }, (_, byte) => {
-  for (let bit = 0; bit < 8; bit++) byte = (byte >>> 1) ^ (byte & 1 ? 0xedb88320 : 0);
-  return byte;
-});
-
-// Node.js 18 has none of its own.
-function crc32(bytes: Uint8Array): number {
-  return ~bytes.reduce((crc, byte) => (crc >>> 8) ^ CRC_TABLE[(crc ^ byte) & 255]!, -1) >>> 0;
-}
+import { crc32 } from "../studio/crc32.js";
 
 type Method = (...args: never[]) => unknown;
 

@@ -20,8 +20,12 @@ export function writeChapters(chapters: Chapter[]): string {
 }
 
 export function readChapters(text: string): Chapter[] {
-  return [...text.matchAll(/^\s*(\S+)(.*)$/gm)].map(([, time, title]) => ({
+  const chapters = [...text.matchAll(/^\s*(\S+)(.*)$/gm)].map(([, time, title]) => ({
     frame: readTime(time!),
     title: title!.trim(),
   }));
+  const frames = chapters.map(({ frame }) => frame).sort((one, other) => one - other);
+  const twin = frames.find((frame, at) => frame === frames[at + 1]);
+  if (twin !== undefined) throw new Refusal("twin_chapters", exactTime(twin));
+  return chapters;
 }

@@ -53,6 +53,7 @@ export interface Edit {
 
 export interface Upload {
   id: string;
+  revision: string;
   filename: string;
   title: string;
   state: "receiving" | "waiting" | "converting" | "done" | "failed";
@@ -89,13 +90,20 @@ export class Refusal extends Error implements Finding {
   }
 }
 
+/** The part of a lecture that a change rests on. */
+type Facet = (lecture: Lecture) => unknown;
+
 export class Client {
+  /** For each "id revision" that this page has changed, what it made of it. */
+  private readonly successors = new Map<string, Lecture>();
+
   constructor(
     /** Their URLs. The first is in use. */
     private readonly studios: string[],
     readonly token: string,
     readonly course: string,
     readonly courseTitle: string,
+    readonly signedOut: AbortSignal,
   ) {}
 
   get headers(): Record<string, string> {
@@ -115,22 +123,50 @@ export class Client {
     return JSON.parse(await this.ask("GET", "studio/course")) as Overview;
   }
 
-  edit(lecture: number, edit: Edit): Promise<Lecture> {
-    return this.change("PATCH", lecture, "", {}, JSON.stringify(edit));
+  /**
+   * `seen` is what the teacher had in sight. It is a conflict if anybody else has changed that
+   * since, or with a `facet`, that part of it.
+   */
+  async edit(seen: Lecture, edit: Edit, facet?: Facet): Promise<Lecture> {
+    const old = facet ? await this.stillHaving(facet, seen) : this.afterOwnChanges(seen);
+    return this.change("PATCH", old, "", {}, JSON.stringify(edit));
   }
 
-  /** Every try names the revision of this moment, so one that is held up undoes no later change. */
-  async change(
+  /** With no file, it deletes them. */
+  async changeCaptions(seen: Lecture, language: string, file?: File): Promise<Lecture> {
+    const has = ({ caption_tracks }: Lecture): boolean =>
+      caption_tracks.some((track) => track.language === language);
+    // A description does not show that a track was replaced.
+    const old = has(seen) ? this.afterOwnChanges(seen) : await this.stillHaving(has, seen);
+    return this.change(file ? "PUT" : "DELETE", old, "/captions", { language }, file);
+  }
+
+  private async stillHaving(facet: Facet, seen: Lecture): Promise<Lecture> {
+    const now = JSON.parse(await this.ask("GET", `studio/lectures/${seen.id}`)) as Lecture;
+    if (JSON.stringify(facet(now)) !== JSON.stringify(facet(seen))) throw new Refusal("conflict");
+    return now;
+  }
+
+  private afterOwnChanges(lecture: Lecture): Lecture {
+    const next = this.successors.get(`${lecture.id} ${lecture.revision}`);
+    return next ? this.afterOwnChanges(next) : lecture;
+  }
+
+  /** Every try names the same revision, so one that is held up undoes no later change. */
+  private async change(
     method: string,
-    lecture: number,
+    { id, revision }: Lecture,
     part: string,
     fields: Record<string, string>,
     body?: BodyInit,
   ): Promise<Lecture> {
-    const path = `studio/lectures/${lecture}`;
-    const { revision } = JSON.parse(await this.ask("GET", path)) as Lecture;
-    const answer = await this.ask(method, path + part, { ...fields, revision }, body);
-    return JSON.parse(answer) as Lecture;
+    const path = `studio/lectures/${id}${part}`;
+    const changed = JSON.parse(
+      await this.ask(method, path, { ...fields, revision }, body),
+    ) as Lecture;
+    if (BigInt(changed.revision) > BigInt(revision))
+      this.successors.set(`${id} ${revision}`, changed);
+    return changed;
   }
 
   /** Of each studio in turn, as every request may be repeated. Throws a Refusal. */
@@ -147,6 +183,7 @@ export class Client {
     });
     const headers = { ...this.headers, "Tus-Resumable": "1.0.0" };
     for (let left = this.studios.length; left > 0; left--) {
+      if (this.signedOut.aborted) throw new Refusal("signed_out");
       const address = `${this.address(path)}?${query.toString()}`;
       const signal = AbortSignal.timeout(PATIENCE_MS[method === "GET" ? "read" : "change"]);
       const [status, text] = await fetch(address, { method, headers, body, signal })

@@ -1,7 +1,9 @@
-import { LANGUAGE } from "../player/words/words.js";
+import { formatDate, LANGUAGE } from "../player/words/words.js";
 import { exactTime, readChapters, readTime, writeChapters } from "./chapter-text.js";
-import type { Edit, Lecture } from "./client.js";
+import { type Edit, type Lecture, Refusal } from "./client.js";
 import { Figures } from "./figures.js";
+import { LectureForm } from "./lecture-form.js";
+import { askFirst, clearNotice, sayTrouble } from "./notices.js";
 import {
   offerFile,
   outcomeOf,
@@ -12,6 +14,7 @@ import {
   showList,
   WORDS,
 } from "./page.js";
+import { Preview } from "./preview.js";
 
 const field = (name: string): HTMLInputElement => part(`#editor [name=${name}]`);
 
@@ -28,70 +31,120 @@ function nameOfLanguage(tag: string): string {
   }
 }
 
-/** One lecture's forms. Each saves only its own fields, and times are those of the whole recording. */
+/** As a studio spells it. */
+function readLanguage(text: string): string {
+  try {
+    if (/^[a-z]{2,3}($|[-_])/i.test(text))
+      return Intl.getCanonicalLocales(text.replaceAll("_", "-"))[0]!;
+  } catch {
+    // The rest of it is wrong.
+  }
+  throw new Refusal("bad_language", text);
+}
+
+function fillRelease(lecture: Lecture): void {
+  const { kind } = releaseOf(lecture);
+  part<HTMLInputElement>(`[value=${kind}]`).checked = true;
+  field("at").value = kind === "at" ? localTime(new Date(lecture.release!)) : "";
+  field("at").required = kind === "at";
+}
+
+function fillTrim({ trim, frames }: Lecture): void {
+  [field("first").value, field("end").value] = [exactTime(trim?.first ?? 0), exactTime(frames)];
+}
+
+/** By the field of a lecture that each saves. */
+type Forms = Record<"title" | "release" | "trim" | "chapters" | "downloads", LectureForm>;
+
+function formsOf(lecture: Lecture): Forms {
+  const form = (selector: string, fill: (lecture: Lecture) => void): LectureForm =>
+    new LectureForm(selector, fill, lecture);
+  return {
+    title: form("#about", ({ title }) => (field("title").value = title)),
+    release: form("#release", fillRelease),
+    trim: form("#trim", fillTrim),
+    chapters: form("#chapters", (one) => (field("chapters").value = writeChapters(one.chapters))),
+    downloads: form("#downloads", ({ downloads }) => (field("downloads").checked = downloads)),
+  };
+}
+
+/** `press` reads the form, and throws a Refusal if it cannot. */
+function onSubmit(form: string, press: () => void): void {
+  part(form).onsubmit = (event) => {
+    event.preventDefault();
+    clearNotice();
+    try {
+      press();
+    } catch (error) {
+      sayTrouble(error);
+    }
+  };
+}
+
+/**
+ * One lecture's forms. Each saves only its own fields, and times are those of the whole recording.
+ * Work may wait for its turn until another lecture is open, so a press takes all that it needs.
+ */
 export class Editor {
   private lecture!: Lecture;
-  /** The last that the player showed. */
-  private frame = 0;
+  private forms!: Forms;
   private readonly figures: Figures;
+  private readonly preview: Preview;
 
   constructor(private readonly page: Page) {
     this.figures = new Figures(page);
-    const onSubmit = (form: string, work: () => Promise<string>): void => {
-      part(form).onsubmit = (event) => {
-        event.preventDefault();
-        page.act(work);
-      };
-    };
-    onSubmit("#about", () => this.save({ title: field("title").value }));
-    onSubmit("#release", () => this.save({ release: this.chosenRelease() }));
+    this.preview = new Preview(page.client);
+    onSubmit("#about", () => this.save("title", field("title").value));
+    onSubmit("#release", () => this.saveRelease());
     onSubmit("#trim", () =>
       this.trim({ first: readTime(field("first").value), end: readTime(field("end").value) }),
     );
-    onSubmit("#chapters", () => this.save({ chapters: readChapters(field("chapters").value) }));
-    onSubmit("#downloads", () => this.save({ downloads: field("downloads").checked }));
+    onSubmit("#chapters", () => this.save("chapters", readChapters(field("chapters").value)));
+    onSubmit("#downloads", () => this.save("downloads", field("downloads").checked));
     onSubmit("#captions", () => this.addCaptions());
     part("#release").oninput = ({ target }) => {
       if (target === field("at")) part<HTMLInputElement>("[value=at]").checked = true;
       field("at").required = part<HTMLInputElement>("[value=at]").checked;
     };
     for (const bound of ["first", "end"]) {
-      part(`#${bound}-here`).onclick = () => (field(bound).value = exactTime(this.frame));
+      part(`#${bound}-here`).onclick = () => (field(bound).value = exactTime(this.preview.frame));
     }
     part("#chapter-here").onclick = () => {
       field("chapters").value =
-        `${field("chapters").value.trim()}\n${exactTime(this.frame)} `.trimStart();
+        `${field("chapters").value.trim()}\n${exactTime(this.preview.frame)} `.trimStart();
       field("chapters").focus();
     };
-    part("#untrim").onclick = () => page.act(() => this.trim(null));
-    part("#remove").onclick = () => page.act(() => this.leave({ removed: true }, WORDS.removedNow));
-    part("#unlink").onclick = () => page.act(() => this.leave({ unlink: true }, WORDS.unlinked));
-    part("#back").onclick = () => this.close();
+    part("#untrim").onclick = () => this.trim(null);
+    part("#remove").onclick = () => this.leave({ removed: true }, WORDS.removedNow);
+    part("#unlink").onclick = () =>
+      askFirst(WORDS.borrowedHint, WORDS.unlink, () =>
+        this.leave({ unlink: true }, WORDS.unlinked),
+      );
+    part("#back").onclick = () =>
+      this.unsaved ? askFirst(WORDS.unsaved, WORDS.leaveUnsaved, () => this.close()) : this.close();
+  }
+
+  get unsaved(): boolean {
+    return !part("#editor").hidden && Object.values(this.forms).some((form) => form.unsaved);
   }
 
   open(lecture: Lecture): void {
+    this.forms = formsOf(lecture);
     this.take(lecture);
     const owned = lecture.owner === this.page.client.course;
     for (const each of document.querySelectorAll<HTMLElement>(".owned")) each.hidden = !owned;
     part("#borrowed").hidden = owned;
     part("#shared").hidden = !owned || lecture.courses.length === 1;
-    field("title").value = lecture.title;
-    field("downloads").checked = lecture.downloads;
-    const { kind } = releaseOf(lecture);
-    part<HTMLInputElement>(`[value=${kind}]`).checked = true;
-    field("at").value = kind === "at" ? localTime(new Date(lecture.release!)) : "";
-    field("at").required = kind === "at";
-    field("chapters").value = writeChapters(lecture.chapters);
-    field("language").value = LANGUAGE;
+    [field("captions").value, field("language").value] = ["", LANGUAGE];
     [part("#course").hidden, part("#editor").hidden] = [true, false];
-    this.showTrim();
+    this.showRecording();
     part("#back").focus();
     scrollTo(0, 0);
   }
 
   private close(): void {
     this.figures.close();
-    part("#stage").replaceChildren();
+    this.preview.close();
     [part("#course").hidden, part("#editor").hidden] = [false, true];
     document.querySelector<HTMLElement>(`#lectures [data-row="${this.lecture.id}"] .edit`)?.focus();
   }
@@ -105,87 +158,98 @@ export class Editor {
       lecture.caption_tracks,
       ({ language }) => language,
       (row, { language }) => {
-        setText(part(".name", row), nameOfLanguage(language));
-        part(".download", row).onclick = () => this.page.act(() => this.downloadCaptions(language));
+        const name = nameOfLanguage(language);
+        setText(part(".name", row), name);
+        part(".download", row).onclick = () =>
+          this.page.act(() => this.downloadCaptions(lecture, language), lecture.title);
         part(".delete", row).onclick = () =>
-          this.page.act(() => this.changeCaptions("DELETE", language));
+          askFirst(WORDS.deleteCaptions(name), WORDS.discard, () =>
+            this.changeCaptions(lecture, language),
+          );
       },
     );
   }
 
-  /** False if the teacher has gone on to another lecture meanwhile. */
-  private takeChanged(lecture: Lecture): boolean {
-    const shown = lecture.id === this.lecture.id && !part("#editor").hidden;
-    if (shown) this.take(lecture);
-    return shown;
-  }
-
-  private showTrim(): void {
-    const { id, trim, frames } = this.lecture;
-    [field("first").value, field("end").value] = [exactTime(trim?.first ?? 0), exactTime(frames)];
-    const player = document.createElement("convoy-player");
-    const attributes = {
-      lecture: String(id),
-      token: this.page.client.token,
-      start: "0",
-      nolink: "",
-    };
-    for (const [name, value] of Object.entries(attributes)) player.setAttribute(name, value);
-    this.frame = trim?.first ?? 0;
-    player.addEventListener(
-      "frame",
-      (event) => (this.frame = (event as CustomEvent<number>).detail),
-    );
-    part("#stage").replaceChildren(player);
+  private showRecording(): void {
+    this.preview.open(this.lecture);
     this.figures.open(this.lecture);
   }
 
-  private chosenRelease(): string {
+  private act(change: () => Promise<Lecture>, textOf: (changed: Lecture) => string): void {
+    this.page.act(async () => {
+      const changed = await change();
+      const shown = this.lecture;
+      if (changed.id === shown.id && !part("#editor").hidden) {
+        this.take(changed);
+        for (const form of Object.values(this.forms)) form.offer(changed);
+        if (changed.recording !== shown.recording) this.showRecording();
+      }
+      return outcomeOf(changed, textOf(changed));
+    }, this.lecture.title);
+  }
+
+  private save<Name extends keyof Forms>(
+    name: Name,
+    value: Edit[Name],
+    textOf: (changed: Lecture) => string = () => WORDS.saved,
+  ): void {
+    const change = this.forms[name].sending((basis) => {
+      const edit = (): Promise<Lecture> =>
+        this.page.client.edit(basis, { [name]: value }, (lecture) => lecture[name]);
+      return name === "chapters" ? this.preview.showing(basis.id, "", edit) : edit();
+    });
+    this.act(change, textOf);
+  }
+
+  private saveRelease(): void {
     const { value } = part<HTMLInputElement>("[name=release]:checked");
-    return value === "at" ? new Date(field("at").value).toISOString().replace(".000", "") : value;
+    if (value !== "at") return this.save("release", value);
+    const time = new Date(field("at").value);
+    const save = (): void => this.save("release", time.toISOString().replace(".000", ""));
+    if (time.getTime() > Date.now()) save();
+    else askFirst(WORDS.pastRelease(formatDate(time)), WORDS.releaseNow, save);
   }
 
-  private async save(edit: Edit): Promise<string> {
-    const changed = await this.page.client.edit(this.lecture.id, edit);
-    this.takeChanged(changed);
-    return outcomeOf(changed);
-  }
-
-  private async trim(trim: Edit["trim"]): Promise<string> {
-    const changed = await this.page.client.edit(this.lecture.id, { trim });
-    if (this.takeChanged(changed)) this.showTrim();
-    const kept = changed.trim;
-    return outcomeOf(
-      changed,
+  private trim(trim: Edit["trim"]): void {
+    this.save("trim", trim, ({ trim: kept }) =>
       kept ? WORDS.trimmedTo(exactTime(kept.first), exactTime(kept.end)) : WORDS.untrimmed,
     );
   }
 
-  private async leave(edit: Edit, text: string): Promise<string> {
+  private leave(edit: Edit, text: string): void {
+    const { lecture, page } = this;
     this.close();
-    return outcomeOf(await this.page.client.edit(this.lecture.id, edit), text);
-  }
-
-  private async changeCaptions(method: string, language: string, file?: File): Promise<string> {
-    const { client } = this.page;
-    const changed = await client.change(method, this.lecture.id, "/captions", { language }, file);
-    this.takeChanged(changed);
-    return changed.findings?.length ? `${WORDS.saved} ${WORDS.findings.captions}` : WORDS.saved;
-  }
-
-  private async addCaptions(): Promise<string> {
-    const outcome = await this.changeCaptions(
-      "PUT",
-      field("language").value.trim(),
-      field("captions").files![0],
+    this.act(
+      () => page.client.edit(lecture, edit),
+      () => text,
     );
-    field("captions").value = "";
-    return outcome;
   }
 
-  private async downloadCaptions(language: string): Promise<void> {
-    const path = `studio/lectures/${this.lecture.id}/captions`;
-    const text = await this.page.client.ask("GET", path, { language });
-    offerFile(`${this.lecture.title}.${language}.vtt`, "text/vtt", text);
+  /** With no file, it deletes them. */
+  private changeCaptions(lecture: Lecture, language: string, file?: File): void {
+    const change = async (): Promise<Lecture> => {
+      const changed = await this.page.client.changeCaptions(lecture, language, file);
+      if (field("captions").files![0] === file) field("captions").value = "";
+      return changed;
+    };
+    this.act(
+      () => this.preview.showing(lecture.id, `/captions?language=${language}`, change),
+      ({ findings }) =>
+        findings?.length ? `${WORDS.saved} ${WORDS.findings.captions}` : WORDS.saved,
+    );
+  }
+
+  private addCaptions(): void {
+    const { lecture } = this;
+    const language = readLanguage(field("language").value.trim());
+    const file = field("captions").files![0]!;
+    const add = (): void => this.changeCaptions(lecture, language, file);
+    if (!lecture.caption_tracks.some((track) => track.language === language)) return add();
+    askFirst(WORDS.replaceCaptions(nameOfLanguage(language), file.name), WORDS.replace, add);
+  }
+
+  private async downloadCaptions({ id, title }: Lecture, language: string): Promise<void> {
+    const text = await this.page.client.ask("GET", `studio/lectures/${id}/captions`, { language });
+    offerFile(`${title}.${language}.vtt`, "text/vtt", text);
   }
 }

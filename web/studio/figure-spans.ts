@@ -9,6 +9,17 @@ export type ToldSpan = Span<number | null>;
 export const secondsWatched = (span: ToldSpan): number =>
   (span.watched ?? 0) * (span.to_s - span.from_s);
 
+/** The parts of them between those seconds. */
+export function clip(spans: ToldSpan[], from: number, to: number): ToldSpan[] {
+  return spans
+    .map((span) => ({
+      ...span,
+      from_s: Math.max(span.from_s, from),
+      to_s: Math.min(span.to_s, to),
+    }))
+    .filter(({ from_s, to_s }) => from_s < to_s);
+}
+
 /** Joins neighbours, so that there are at most so many. */
 export function gather(spans: ToldSpan[], most: number): Span[] {
   const each = Math.ceil(spans.length / most);

@@ -2,7 +2,7 @@ import { FRAMES_PER_SECOND } from "../player/core/protocol.js";
 import { formatTime } from "../player/ui/time.js";
 import { LANGUAGE } from "../player/words/words.js";
 import type { Lecture } from "./client.js";
-import { gather, secondsWatched, SERIES, type Span, type ToldSpan } from "./figure-spans.js";
+import { clip, gather, secondsWatched, SERIES, type Span, type ToldSpan } from "./figure-spans.js";
 import { offerFile, type Page, part, setText, WORDS } from "./page.js";
 
 // With more, each would be too thin to see.
@@ -55,19 +55,23 @@ export class Figures {
       ? `${totals} ${WORDS.blanks}`
       : totals;
     if (last) last.left = 0;
-    this.draw(gather(spans, MOST_BARS), hidden ? WORDS.tooFew : hint);
+    // As the player's bar, the plots span what the trim leaves.
+    const first = lecture.trim?.first ?? 0;
+    const kept = clip(spans, first / FRAMES_PER_SECOND, lecture.frames / FRAMES_PER_SECOND);
+    this.draw(gather(kept, MOST_BARS), hidden ? WORDS.tooFew : hint);
   }
 
   private draw(bars: Span[], hint: string): void {
     setText(part("#figures > .hint"), hint);
     part("#plots").hidden = bars.length === 0;
     if (bars.length === 0) return;
-    const length = bars.at(-1)!.to_s;
+    const start = bars[0]!.from_s;
+    const length = bars.at(-1)!.to_s - start;
+    const xOf = (second: number): number => (second - start) / length;
     for (const name of SERIES) {
       const peak = bars.reduce((best, bar) => (bar[name] > best[name] ? bar : best));
       const outline = bars.map(
-        (bar) =>
-          `M${bar.from_s / length} 1v${-bar[name] / (peak[name] || 1)}H${bar.to_s / length}V1z`,
+        (bar) => `M${xOf(bar.from_s)} 1v${-bar[name] / (peak[name] || 1)}H${xOf(bar.to_s)}V1z`,
       );
       part(`#${name} path`).setAttribute("d", outline.join(""));
       const reading = part(`#${name} .hint`);
@@ -77,7 +81,7 @@ export class Figures {
       const plot = part(`#${name} svg`);
       const barAt = ({ clientX }: MouseEvent): Span => {
         const { left, width } = plot.getBoundingClientRect();
-        return bars.find((bar) => bar.to_s / length > (clientX - left) / width) ?? bars.at(-1)!;
+        return bars.find((bar) => xOf(bar.to_s) > (clientX - left) / width) ?? bars.at(-1)!;
       };
       plot.onpointermove = (event) => {
         const bar = barAt(event);
@@ -88,6 +92,8 @@ export class Figures {
         (part<HTMLMediaElement>("#stage convoy-player").currentTime = barAt(event).from_s);
     }
     const ticks = document.querySelectorAll<HTMLElement>("#axis span");
-    ticks.forEach((tick, at) => setText(tick, timeText((length * at) / (ticks.length - 1))));
+    ticks.forEach((tick, at) =>
+      setText(tick, timeText(start + (length * at) / (ticks.length - 1))),
+    );
   }
 }

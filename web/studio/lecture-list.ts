@@ -1,6 +1,7 @@
 import { formatTime } from "../player/ui/time.js";
 import { formatDate } from "../player/words/words.js";
 import type { Lecture, Overview } from "./client.js";
+import { askFirst } from "./notices.js";
 import { reorder } from "./order.js";
 import { type Page, part, releaseOf, setText, showList, WORDS } from "./page.js";
 import { pick, PICKING } from "./pick.js";
@@ -28,11 +29,15 @@ export class LectureList {
       "#removed",
       removed,
       ({ id }) => id,
-      (row, { id, title, undo_until }) => {
+      (row, lecture) => {
+        const { title, undo_until } = lecture;
         setText(part(".name", row), title);
         setText(part(".state", row), WORDS.keptUntil(formatDate(new Date(undo_until!))));
         part("button", row).onclick = () =>
-          page.act(() => page.client.edit(id, { removed: false }).then(() => WORDS.restored));
+          page.act(
+            () => page.client.edit(lecture, { removed: false }).then(() => WORDS.restored),
+            title,
+          );
       },
     );
     showList(
@@ -41,12 +46,14 @@ export class LectureList {
       ({ course }) => course,
       (row, { course, title, lectures: count, revision }) => {
         setText(part(".name", row), WORDS.otherCourse(title || course, count));
-        part("button", row).onclick = () =>
+        const takeOver = (): void =>
           page.act(() =>
             page.client
               .ask("POST", "studio/take-over", { from: course, revision })
               .then(() => WORDS.takenOver),
           );
+        part("button", row).onclick = () =>
+          askFirst(WORDS.askTakeOver(title || course), WORDS.takeOver, takeOver);
       },
     );
   }
@@ -71,11 +78,14 @@ export class LectureList {
     ] as const) {
       // One that is disabled would lose the focus.
       part(button, row).ariaDisabled = String(!lectures[index + step]);
-      part(button, row).onclick = () => page.act(() => this.move(lecture.id, step));
+      part(button, row).onclick = () => page.act(() => this.move(lecture.id, step), lecture.title);
     }
     part(".release", row).hidden = release.kind === "now";
     part(".release", row).onclick = () =>
-      page.act(() => page.client.edit(lecture.id, { release: "now" }).then(() => WORDS.released));
+      page.act(
+        () => page.client.edit(lecture, { release: "now" }).then(() => WORDS.released),
+        lecture.title,
+      );
     part(".edit", row).onclick = () => this.edit(lecture);
     part(".pick", row).hidden = !PICKING;
     part(".pick", row).onclick = () => page.act(() => pick(page.client, lecture));
@@ -91,7 +101,10 @@ export class LectureList {
     const from = lectures.findIndex((lecture) => lecture.id === id);
     if (from < 0 || !lectures[from + step]) return;
     for (const moved of reorder(lectures, from, from + step))
-      await client.edit(moved.id, { order: moved.order });
+      await client.edit(
+        lectures.find((each) => each.id === moved.id)!,
+        { order: moved.order },
+      );
   }
 
   private async showPoster(image: HTMLImageElement, id: number, retries: number): Promise<void> {

@@ -10,8 +10,13 @@ export const WORDS: Words = { en, es, pt }[LANGUAGE] ?? en;
 
 export interface Page {
   readonly client: Client;
-  /** Does what the teacher asked, says the result's text or what went wrong, and looks again. */
-  act(work: () => Promise<string | void>): void;
+  /**
+   * Does what the teacher asked when its turn comes, says the result's text or what went wrong, and
+   * looks again. `about` is the title of what it concerns.
+   */
+  act(work: () => Promise<string | void>, about?: string): void;
+  /** Only looks again. */
+  refresh(): Promise<void>;
 }
 
 export function part<Kind extends HTMLElement = HTMLElement>(

@@ -5,8 +5,12 @@ import { type Client, Refusal } from "./client.js";
 const TICKET = new URLSearchParams(location.search).get("pick");
 export const PICKING = TICKET !== null;
 
+/** The platform takes one answer, and the page is then on its way there. */
+export let answered = false;
+
 /** Goes back to the platform with a link to a lecture, or with no id to them all, or with none. */
 export async function pick(client: Client, link?: { id?: number; title: string }): Promise<void> {
+  if (answered) return;
   const links = link ? [{ lecture: link.id, title: link.title }] : [];
   const body = JSON.stringify({ ticket: TICKET, links });
   const response = await fetch("lti/pick", { method: "POST", headers: client.headers, body });
@@ -16,5 +20,6 @@ export async function pick(client: Client, link?: { id?: number; title: string }
   form.append(
     Object.assign(document.createElement("input"), { type: "hidden", name: "JWT", value: jwt }),
   );
+  answered = true;
   document.body.appendChild(form).submit();
 }

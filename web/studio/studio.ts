@@ -1,62 +1,64 @@
 // The teacher's page, which an edge serves at "/studio.html". Studios do the work.
 
-import { openCatalogue } from "../catalogue/launch-handover.js";
-import { findSignIn } from "../catalogue/token.js";
+import { findSignIn, goSignedIn, SIGNED_OUT } from "../catalogue/token.js";
 import { claimsOf } from "../player/claims.js";
+import { ignoreStrayClicks } from "../player/ui/stray-clicks.js";
 import { LANGUAGE, translate } from "../player/words/words.js";
 import { Client, Refusal } from "./client.js";
 import { Editor } from "./editor.js";
 import { LectureList } from "./lecture-list.js";
-import { explain, type Page, part, setText, WORDS } from "./page.js";
-import { pick, PICKING } from "./pick.js";
+import { clearNotice, say, sayTrouble, wordsFor } from "./notices.js";
+import { type Page, part, setText, WORDS } from "./page.js";
+import { answered, pick, PICKING } from "./pick.js";
+import { TUS } from "./transfer.js";
 import { UploadList } from "./upload-list.js";
 
 const LOOK_MS = { busy: 1000, idle: 15_000 };
-const SAY_MS = 8000;
-
-let saying = 0;
-
-function say(text: string, trouble = false): void {
-  clearTimeout(saying);
-  setText(part("#message"), text);
-  part("#message").classList.toggle("trouble", trouble);
-  if (!trouble) saying = window.setTimeout(() => setText(part("#message"), ""), SAY_MS);
-}
-
-function wordsFor(error: unknown): string {
-  if (!(error instanceof Refusal)) return WORDS.findings.unavailable;
-  const tellsMore = ["invalid", "bad_time", "bad_captions"].includes(error.code);
-  return tellsMore ? `${explain(error)} (${error.detail})` : explain(error);
-}
 
 class TeachersPage implements Page {
-  private readonly uploads = new UploadList(this);
-  private readonly editor = new Editor(this);
-  private readonly lectures = new LectureList(this, (lecture) => this.editor.open(lecture));
+  private readonly uploads: UploadList;
+  private readonly editor: Editor;
+  private readonly lectures: LectureList;
   // One request at a time, so that no old answer is shown over a new one.
   private turn = Promise.resolve();
+  private unfinished = 0;
   private lookedAt = -Infinity;
 
   constructor(readonly client: Client) {
+    this.uploads = new UploadList(this);
+    this.editor = new Editor(this);
+    this.lectures = new LectureList(this, (lecture) => this.editor.open(lecture));
     const lookIfDue = (): void => {
       const due = this.uploads.busy || performance.now() > this.lookedAt + LOOK_MS.idle;
-      if (due && !document.hidden) this.turn = this.turn.then(() => this.look());
+      if (due && !document.hidden) void this.refresh();
       void this.turn.then(() => setTimeout(lookIfDue, LOOK_MS.busy));
     };
     lookIfDue();
+    window.onbeforeunload = (event) => {
+      const atStake =
+        this.uploads.sending || this.editor.unsaved || (this.unfinished > 0 && !answered);
+      if (atStake && !SIGNED_OUT.aborted) event.preventDefault();
+    };
     part("#picking").hidden = !PICKING;
     part("#pick-all").onclick = () => this.act(() => pick(client, { title: WORDS.lectures }));
     part("#pick-none").onclick = () => this.act(() => pick(client));
   }
 
-  act(work: () => Promise<string | void>): void {
+  act(work: () => Promise<string | void>, about?: string): void {
+    clearNotice();
+    this.unfinished++;
     this.turn = this.turn
       .then(work)
+      .finally(() => this.unfinished--)
       .then(
-        (text) => say(text ?? ""),
-        (error) => say(wordsFor(error), true),
-      )
-      .then(() => this.look());
+        (text) => void (text && say(text)),
+        (error) => sayTrouble(error, about),
+      );
+    void this.refresh();
+  }
+
+  refresh(): Promise<void> {
+    return (this.turn = this.turn.then(() => this.look()));
   }
 
   private async look(): Promise<void> {
@@ -82,7 +84,9 @@ function chooseCourse(courses: string[], token: string): string {
   chooser.append(...courses.map((each) => new Option(each, each, false, each === course)));
   chooser.onchange = () => {
     address.searchParams.set("course", chooser.value);
-    openCatalogue(address, token);
+    // The teacher may yet choose to stay.
+    chooser.value = course;
+    goSignedIn(address, token);
   };
   return course;
 }
@@ -98,14 +102,17 @@ async function run(token: string): Promise<void> {
   [link.hidden, link.search] = [PICKING, `?lang=${LANGUAGE}`];
   link.onclick = (event) => {
     event.preventDefault();
-    openCatalogue(new URL(link.href), token);
+    goSignedIn(new URL(link.href), token);
   };
-  new TeachersPage(new Client(studios, token, course, title));
+  await TUS;
+  new TeachersPage(new Client(studios, token, course, title, SIGNED_OUT));
 }
 
 document.documentElement.lang = LANGUAGE;
 document.title = WORDS.manage;
 translate(document, WORDS);
+ignoreStrayClicks(document.body);
+part("#notice button").onclick = clearNotice;
 window.onhashchange = () => location.reload();
 const { token, refusal } = await findSignIn(say);
 if (token) await run(token).catch((error) => setText(part("#outage"), wordsFor(error)));

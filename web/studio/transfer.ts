@@ -1,23 +1,35 @@
 import type { DetailedError } from "tus-js-client";
 import { delay } from "../player/api.js";
 import { type Client, Refusal } from "./client.js";
+import { crc32 } from "./crc32.js";
 
 const CHUNK_BYTES = 64 << 20;
 const RETRY_MS = 2000;
 // A connection that dies in silence reports nothing for minutes.
 const STALLED_MS = 45_000;
 
-/** One file on its way to the studios. It goes on from where it was, at whichever answers. */
+/** Loaded with the page, as a browser that has once failed to load it does not try again. */
+export const TUS = import(new URL("tus.js", import.meta.url).href).then(
+  (library) => library as typeof import("./tus.js"),
+  () => undefined,
+);
+
+/**
+ * One file on its way to the studios. It goes on from where it was, at whichever answers, but only
+ * after bytes that it has found to be the file's own.
+ */
 export class Transfer {
+  /** Of its upload, once there is one. */
+  id?: string;
   sent = 0;
   interrupted = false;
+  /** So many of the upload's bytes are known to be the file's. */
+  private checked = 0;
   private readonly cancelled = new AbortController();
 
   constructor(
     private readonly client: Client,
     readonly file: File,
-    /** Of its upload, once there is one. */
-    public id: string | undefined,
     private readonly onChange: () => void,
   ) {}
 
@@ -25,13 +37,24 @@ export class Transfer {
     this.cancelled.abort();
   }
 
-  /** Until it is stored whole, or cancelled. Throws a Refusal. */
-  async run(): Promise<void> {
+  /** Until it is stored whole, or cancelled. `begun` are uploads to try first. Throws a Refusal. */
+  async run(begun: string[]): Promise<void> {
+    this.id = begun.shift();
     while (!this.cancelled.signal.aborted) {
       const endpoint = this.client.address("uploads");
       const refusal = await this.attempt(endpoint);
       if (!refusal) return;
+      // Somebody may have cancelled an upload since it was listed.
+      if (
+        refusal.code === "other_file" ||
+        (refusal.code === "not_found" && this.id && !this.sent)
+      ) {
+        [this.id, this.sent, this.checked] = [begun.shift(), 0, 0];
+        continue;
+      }
       if (!["unavailable", "conflict"].includes(refusal.code)) throw refusal;
+      // To tus, a file that has changed since it was chosen looks like a lost connection.
+      await this.read(0, 1);
       this.interrupted = true;
       this.onChange();
       this.client.passOver(endpoint);
@@ -39,15 +62,36 @@ export class Transfer {
     }
   }
 
+  private async read(from: number, length: number): Promise<Uint8Array> {
+    try {
+      return new Uint8Array(await this.file.slice(from, from + length).arrayBuffer());
+    } catch {
+      throw new Refusal("file_changed");
+    }
+  }
+
+  private async checkUpTo(offset: number): Promise<void> {
+    while (this.checked < offset && !this.cancelled.signal.aborted) {
+      const fields = { part: String(this.checked) };
+      const answer = await this.client.ask("GET", `uploads/${this.id}`, fields);
+      const part = JSON.parse(answer) as { length: number; crc32: number };
+      if (crc32(await this.read(this.checked, part.length)) !== part.crc32)
+        throw new Refusal("other_file");
+      [this.sent, this.interrupted] = [(this.checked += part.length), false];
+      this.onChange();
+    }
+  }
+
   private async attempt(endpoint: string): Promise<Refusal | undefined> {
-    const tus = (await import(
-      new URL("tus.js", import.meta.url).href
-    )) as typeof import("./tus.js");
+    const tus = await TUS;
+    if (!tus) throw new Refusal("other");
     const { client, file } = this;
+    if (this.cancelled.signal.aborted) return undefined;
     return new Promise((resolve) => {
-      let watchdog = 0;
+      let [watchdog, over] = [0, false];
       const end = (refusal?: Refusal): void => {
         clearTimeout(watchdog);
+        over = true;
         void upload.abort();
         resolve(refusal);
       };
@@ -69,13 +113,25 @@ export class Transfer {
         retryDelays: null,
         storeFingerprintForResuming: false,
         onUploadUrlAvailable: () => (this.id = upload.url!.split("/").at(-1)),
+        onAfterResponse: async (request, response) => {
+          if (over || response.getStatus() >= 300) return;
+          const offset = Number(response.getHeader("Upload-Offset"));
+          if (request.getMethod() === "PATCH") this.checked = offset;
+          if (request.getMethod() !== "HEAD") return;
+          // The check's requests have their own time limit.
+          clearTimeout(watchdog);
+          await this.checkUpTo(offset);
+          this.cancelled.signal.throwIfAborted();
+          alive();
+        },
         onProgress: (sent) => {
           [this.sent, this.interrupted] = [sent, false];
           alive();
         },
         onSuccess: () => end(),
         onError: (error) => {
-          const response = (error as DetailedError).originalResponse;
+          const { originalResponse: response, causingError } = error as DetailedError;
+          if (causingError instanceof Refusal) return end(causingError);
           // The answer to a HEAD has no body.
           if (response?.getStatus() === 404) return end(new Refusal("not_found"));
           end(Refusal.of(response?.getStatus() ?? 503, response?.getBody() ?? ""));

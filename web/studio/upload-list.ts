@@ -1,113 +1,184 @@
 import type { Overview, Upload } from "./client.js";
+import { askFirst, wordsFor } from "./notices.js";
 import { explain, type Page, part, setText, showList, WORDS } from "./page.js";
 import { Transfer } from "./transfer.js";
 
+/** A file that was chosen on this page. It has a row until it is stored whole, or dismissed. */
+interface Choice {
+  key: number;
+  transfer: Transfer;
+  refusal?: string;
+}
+
+/** It has one of the two, or both. */
+interface Row {
+  choice?: Choice;
+  upload?: Upload;
+}
+
+const converts = ({ state }: Upload): boolean => state === "waiting" || state === "converting";
+
+function sameFile(one: File, other: File): boolean {
+  return (["name", "size", "lastModified"] as const).every((key) => one[key] === other[key]);
+}
+
+function stateOf({ choice, upload }: Row): [text: string, share?: number] {
+  const percent = (share: number): number => Math.floor(100 * share);
+  if (choice?.refusal) return [choice.refusal];
+  if (upload?.state === "converting")
+    return [WORDS.converting(percent(upload.progress)), upload.progress];
+  if (upload && upload.state !== "receiving") return [WORDS[upload.state]];
+  if (!choice) return [WORDS.unfinished, upload!.offset / upload!.length];
+  const { sent, file, interrupted } = choice.transfer;
+  const share = sent / (file.size || 1);
+  return [interrupted ? WORDS.interrupted : WORDS.uploading(percent(share)), share];
+}
+
 /** The course's uploads, from this page or any other, until they are lectures. */
 export class UploadList {
-  private readonly transfers = new Set<Transfer>();
+  private readonly choices = new Set<Choice>();
+  private chosen = 0;
   private overview?: Overview;
 
   constructor(private readonly page: Page) {
     const chooser = part<HTMLInputElement>("#file");
     chooser.onchange = () => {
-      this.send(chooser.files);
+      void this.send([...(chooser.files ?? [])]);
       chooser.value = "";
     };
     document.ondragover = (event) => event.preventDefault();
     document.ondrop = (event) => {
       if (part("#course").hidden) return;
       event.preventDefault();
-      this.send(event.dataTransfer?.files);
+      void this.send([...(event.dataTransfer?.files ?? [])]);
     };
-    window.onbeforeunload = (event) => void (this.transfers.size > 0 && event.preventDefault());
+    page.client.signedOut.addEventListener("abort", () => {
+      for (const transfer of this.transfers) transfer.cancel();
+    });
+  }
+
+  get sending(): boolean {
+    return this.transfers.length > 0;
   }
 
   /** Something is about to change. */
   get busy(): boolean {
-    const converts = ({ state }: Upload): boolean => state === "waiting" || state === "converting";
-    return this.transfers.size > 0 || Boolean(this.overview?.uploads.some(converts));
+    return this.sending || Boolean(this.overview?.uploads.some(converts));
   }
 
   show(overview = this.overview!): void {
     this.overview = overview;
-    const shown = overview.uploads.filter(
-      ({ state, findings }) => state !== "done" || findings.length > 0,
-    );
+    const own: Row[] = [...this.choices].map((choice) => ({
+      choice,
+      upload: overview.uploads.find(({ id }) => !choice.refusal && id === choice.transfer.id),
+    }));
+    const others: Row[] = overview.uploads
+      .filter(({ state, findings }) => state !== "done" || findings.length > 0)
+      .filter((upload) => !own.some((row) => row.upload === upload))
+      .map((upload) => ({ upload }));
     showList(
       "#uploads",
-      shown,
-      ({ id }) => id,
-      (row, upload) => this.fill(row, upload),
+      [...others, ...own],
+      ({ choice, upload }) => choice?.key ?? upload!.id,
+      (element, row) => this.fill(element, row),
     );
   }
 
-  private transferOf({ id }: Upload): Transfer | undefined {
-    return [...this.transfers].find((transfer) => transfer.id === id);
+  private get transfers(): Transfer[] {
+    return [...this.choices].filter(({ refusal }) => !refusal).map(({ transfer }) => transfer);
   }
 
-  private send(files?: FileList | null): void {
-    const { uploads, largest_upload_bytes: largest } = this.overview!;
-    for (const file of files ?? []) {
-      if (file.size > largest) {
-        this.page.act(() => Promise.resolve(WORDS.tooLarge(file.name, (largest / 1e9).toFixed(1))));
-        continue;
+  // One by one, so that they keep their order and leave the page its other connections.
+  private async send(files: File[]): Promise<void> {
+    const { client } = this.page;
+    if (client.signedOut.aborted) return;
+    for (const old of this.choices) {
+      if (old.refusal && files.some((file) => sameFile(file, old.transfer.file)))
+        this.choices.delete(old);
+    }
+    const batch = files
+      .filter((file) => !this.transfers.some((transfer) => sameFile(transfer.file, file)))
+      .map((file): Choice => ({
+        key: ++this.chosen,
+        transfer: new Transfer(client, file, () => this.show()),
+        refusal: this.tooLarge(file),
+      }));
+    for (const choice of batch) this.choices.add(choice);
+    this.show();
+    for (const choice of batch.filter(({ refusal }) => !refusal)) {
+      try {
+        await choice.transfer.run(this.begunLike(choice.transfer.file));
+        void this.page.refresh().then(() => this.forget(choice));
+      } catch (error) {
+        choice.refusal = `${WORDS.notUploaded} ${wordsFor(error)}`;
+        this.show();
       }
-      const begun = uploads.find(
-        ({ state, filename, length }) =>
-          state === "receiving" &&
-          filename.normalize() === file.name.normalize() &&
-          length === file.size,
-      );
-      if (begun && this.transferOf(begun)) continue;
-      const transfer = new Transfer(this.page.client, file, begun?.id, () => this.show());
-      this.transfers.add(transfer);
-      const run = transfer.run();
-      const end = (): void => {
-        this.transfers.delete(transfer);
-        this.page.act(() => run);
-      };
-      run.then(end, end);
     }
   }
 
-  private stateOf(upload: Upload): [text: string, share?: number] {
-    const transfer = this.transferOf(upload);
-    const percent = (share: number): number => Math.floor(100 * share);
-    if (upload.state === "converting")
-      return [WORDS.converting(percent(upload.progress)), upload.progress];
-    if (upload.state !== "receiving") return [WORDS[upload.state]];
-    const share = Math.max(transfer?.sent ?? 0, upload.offset) / upload.length;
-    if (!transfer) return [WORDS.unfinished, share];
-    return [transfer.interrupted ? WORDS.interrupted : WORDS.uploading(percent(share)), share];
+  private tooLarge({ name, size }: File): string | undefined {
+    const largest = this.overview!.largest_upload_bytes;
+    return size > largest ? WORDS.tooLarge(name, (largest / 1e9).toFixed(1)) : undefined;
   }
 
-  private fill(row: HTMLElement, upload: Upload): void {
-    const { page } = this;
-    const [text, share] = this.stateOf(upload);
-    row.className = upload.state;
-    setText(part(".name", row), upload.title);
-    setText(part(".state", row), text);
-    const bar = part<HTMLProgressElement>("progress", row);
-    [bar.hidden, bar.value, bar.ariaLabel] = [share === undefined, share ?? 0, upload.title];
-    setText(part(".findings", row), [...new Set(upload.findings.map(explain))].join("\n"));
-    part("details", row).hidden = upload.findings.length === 0;
-    setText(part("details p", row), upload.findings.map(({ detail }) => detail).join("\n"));
-    const ask = (method: string): void =>
-      page.act(async () => void (await page.client.ask(method, `uploads/${upload.id}`)));
-    part(".retry", row).hidden = upload.state !== "failed" || upload.findings[0]?.code !== "other";
-    part(".retry", row).onclick = () => ask("POST");
-    const discard = part(".discard", row);
-    setText(
-      discard,
-      upload.state === "done"
-        ? WORDS.dismiss
-        : upload.state === "failed"
-          ? WORDS.discard
-          : WORDS.cancel,
-    );
-    discard.onclick = () => {
-      this.transferOf(upload)?.cancel();
-      ask("DELETE");
+  /** The uploads that may be of this file, the furthest first. */
+  private begunLike(file: File): string[] {
+    return this.overview!.uploads.filter(
+      ({ id, state, filename, length }) =>
+        state === "receiving" &&
+        filename.normalize() === file.name.normalize() &&
+        length === file.size &&
+        !this.transfers.some((transfer) => transfer.id === id),
+    )
+      .sort((one, other) => other.offset - one.offset)
+      .map(({ id }) => id);
+  }
+
+  private forget(choice: Choice): void {
+    choice.transfer.cancel();
+    this.choices.delete(choice);
+    this.show();
+  }
+
+  private fill(element: HTMLElement, row: Row): void {
+    const { choice, upload } = row;
+    const [text, share] = stateOf(row);
+    const name = upload?.title ?? choice!.transfer.file.name;
+    const findings = upload?.findings ?? [];
+    element.className = choice?.refusal ? "failed" : (upload?.state ?? "receiving");
+    setText(part(".name", element), name);
+    setText(part(".state", element), text);
+    const bar = part<HTMLProgressElement>("progress", element);
+    [bar.hidden, bar.value, bar.ariaLabel] = [share === undefined, share ?? 0, name];
+    setText(part(".findings", element), [...new Set(findings.map(explain))].join("\n"));
+    part("details", element).hidden = findings.length === 0;
+    setText(part("details p", element), findings.map(({ detail }) => detail).join("\n"));
+    const failed = upload?.state === "failed";
+    part(".retry", element).hidden = !failed || findings[0]?.code !== "other";
+    part(".retry", element).onclick = () => this.ask("POST", row);
+    const over = choice?.refusal || upload?.state === "done";
+    const discard = (): void => {
+      if (choice) this.forget(choice);
+      if (!choice?.refusal) this.ask("DELETE", row);
     };
+    setText(
+      part(".discard", element),
+      over ? WORDS.dismiss : failed ? WORDS.discard : WORDS.cancel,
+    );
+    part(".discard", element).onclick = () =>
+      upload && converts(upload)
+        ? askFirst(WORDS.deleteUpload(name), WORDS.discard, discard)
+        : discard();
+  }
+
+  private ask(method: string, { choice, upload }: Row): void {
+    const { page } = this;
+    const id = upload?.id ?? choice!.transfer.id;
+    const fields = { revision: upload?.revision ?? "" };
+    if (id)
+      page.act(
+        async () => void (await page.client.ask(method, `uploads/${id}`, fields)),
+        upload?.title,
+      );
   }
 }

@@ -18,9 +18,22 @@ NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::kFailed, "failed"},
                                      {State::kConverting, "converting"},
                                      {State::kDone, "done"},
                                      {State::kDiscarded, "discarded"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Upload, id, course, course_title, filename, title, release,
-                                   length, created, changed, state, offset, claim, beat, progress,
-                                   failures, lecture, warnings, problem)
+
+#define CONVOY_REQUIRED_FIELDS(each)                                                              \
+  NLOHMANN_JSON_PASTE(each, id, course, course_title, filename, title, release, length, created,  \
+                      changed, state, offset, claim, beat, progress, failures, lecture, warnings, \
+                      problem)
+
+void to_json(nlohmann::json& nlohmann_json_j, const Upload& nlohmann_json_t) {
+  CONVOY_REQUIRED_FIELDS(NLOHMANN_JSON_TO)
+  nlohmann_json_j["order"] = nlohmann_json_t.order;
+}
+
+// Records up to 0.5.0 have no order.
+void from_json(const nlohmann::json& nlohmann_json_j, Upload& nlohmann_json_t) {
+  CONVOY_REQUIRED_FIELDS(NLOHMANN_JSON_FROM)
+  nlohmann_json_t.order = nlohmann_json_j.value("order", 0.0);
+}
 
 namespace {
 
@@ -120,6 +133,11 @@ void Uploads::append(const std::string& id, std::uint64_t offset, std::string_vi
     if (!upload || upload->offset < offset || !bytes.starts_with(stored)) throw WrongOffset();
     bytes.remove_prefix(stored.size());
   }
+}
+
+std::optional<std::string> Uploads::part(const std::string& id, std::uint64_t offset) const {
+  auto object = objects_.get(part_key(id, offset));
+  return object ? std::optional(std::move(object->bytes)) : std::nullopt;
 }
 
 std::uint64_t Uploads::for_each_part(

@@ -18,6 +18,7 @@ struct Upload {
   std::string filename;
   std::string title;
   std::int64_t release = 0;
+  double order = 0;  // Of its lecture in the course. 0 leaves that to its id.
   std::uint64_t length = 0;
   std::int64_t created = 0;  // In seconds since 1970, as is `changed`.
   std::int64_t changed = 0;
@@ -64,6 +65,8 @@ class Uploads {
 
   // Returns once the bytes are durable. Throws WrongOffset.
   void append(const std::string& id, std::uint64_t offset, std::string_view bytes) const;
+  // The bytes of the part that begins at that offset, if there is one.
+  std::optional<std::string> part(const std::string& id, std::uint64_t offset) const;
   // Into a new file. `on_part` may throw to end it. Returns the length.
   std::uint64_t copy_original(const std::string& id, const std::filesystem::path& file,
                               const std::function<void()>& on_part = {}) const;

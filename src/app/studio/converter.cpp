@@ -171,6 +171,7 @@ void Converter::convert(const Upload& upload, const std::stop_token& stop,
   lecture.release = upload.release;
   lecture.owner = upload.course;
   lecture.own_listing(upload.course).course_title = upload.course_title;
+  if (upload.order != 0) lecture.own_listing(upload.course).order = upload.order;
   lecture.original = upload.id;
   storage_.publish(draft, lecture);
   ++converted_;

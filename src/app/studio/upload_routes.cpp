@@ -1,9 +1,11 @@
 #include "app/studio/upload_routes.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <boost/crc.hpp>
 #include <charconv>
 
 #include "adapters/ingest/text.h"
@@ -74,6 +76,30 @@ std::uint64_t bytes_stored_by(const std::string& course, const media::Catalogue&
   return bytes;
 }
 
+// After all that the course has or awaits, however long each takes to convert, and before the next
+// id, which is the order of a lecture that an operator adds.
+double next_order_in(const std::string& course, const media::Catalogue& catalogue,
+                     const std::vector<Upload>& uploads) {
+  double last = 0;
+  for (const auto* shelf : {&catalogue.lectures, &catalogue.binned}) {
+    for (const auto& [id, lecture] : *shelf) {
+      last = std::max<double>(last, id);
+      if (lecture->in_course(course)) last = std::max(last, lecture->listing_in(course).order);
+    }
+  }
+  for (const Upload& upload : uploads) {
+    if (upload.course == course) last = std::max(last, upload.order);
+  }
+  return last + 0x1p-20;
+}
+
+// It changes when the upload becomes whole, and with each outcome of a conversion.
+std::string revision_of(const Upload& upload) {
+  if (upload.state == State::kReceiving) return "part";
+  if (upload.pending()) return upload.problem.empty() ? "whole" : "again";
+  return std::to_string(upload.beat);
+}
+
 net::HttpResponse status_of(const Upload& upload) {
   net::HttpResponse response = json_response(describe(upload));
   response.headers = {
@@ -91,6 +117,7 @@ nlohmann::json describe(const Upload& upload) {
   const bool failed = upload.state == State::kFailed;
   return {
       {"id", upload.id},
+      {"revision", revision_of(upload)},
       {"filename", upload.filename},
       {"title", upload.title},
       {"state", name_of(upload.state)},
@@ -123,10 +150,11 @@ net::HttpResponse UploadRoutes::serve(const Call& call) {
   if (!upload || upload->state == State::kDiscarded)
     throw Refusal(404, "not_found", "there is no such upload");
   call.require_teacher_of(upload->course);
+  if (method == "GET" && request.query.contains("part")) return sum_of_part(call, *upload);
   if (method == "GET" || method == "HEAD") return status_of(*upload);
   if (method == "PATCH") return receive(call, *upload);
   if (method == "DELETE") {
-    discard(upload->id);
+    discard(upload->id, call.parameter("revision"));
   } else if (method == "POST") {
     retry(upload->id);
   } else {
@@ -146,6 +174,7 @@ net::HttpResponse UploadRoutes::create(const Call& call) {
   }
   const std::scoped_lock lock(creating_);
   require_room(upload);
+  upload.order = next_order_in(upload.course, *shelves_.look(), uploads_.list());
   upload = uploads_.create(std::move(upload));
   net::HttpResponse response = json_response(describe(upload), 201);
   response.headers["Location"] = fmt::format("{}{}/{}", prefix_, kUploadsPath, upload.id);
@@ -200,8 +229,26 @@ net::HttpResponse UploadRoutes::receive(const Call& call, const Upload& upload) 
   throw Refusal(409, "conflict", error.what());
 }
 
-void UploadRoutes::discard(const std::string& id) const {
-  uploads_.change(id, [](Upload& latest) {
+net::HttpResponse UploadRoutes::sum_of_part(const Call& call, const Upload& upload) const {
+  std::uint64_t offset = 0;
+  if (!absl::SimpleAtoi(call.parameter("part"), &offset))
+    throw Refusal(400, "invalid", "a part is named by its offset");
+  const auto bytes = uploads_.part(upload.id, offset);
+  if (!bytes) throw Refusal(409, "conflict", "no part begins at that offset");
+  boost::crc_32_type sum;
+  sum.process_bytes(bytes->data(), bytes->size());
+  return json_response({{"length", bytes->size()}, {"crc32", sum.checksum()}});
+}
+
+// A request may wait for any time, so one that names no revision deletes nothing that is on its way
+// to being a lecture.
+void UploadRoutes::discard(const std::string& id, const std::string& revision) const {
+  uploads_.change(id, [&](Upload& latest) {
+    if (latest.state == State::kDiscarded) return false;
+    if (revision.empty() && latest.pending() && latest.state != State::kReceiving)
+      throw Refusal(409, "conflict", "it has been uploaded whole: name its revision to delete it");
+    if (!revision.empty() && revision != revision_of(latest))
+      throw Refusal(409, "conflict", "it has changed since that revision");
     if (latest.pending() && latest.lecture != 0)
       throw Refusal(409, "conflict", "it is being published");
     latest.state = State::kDiscarded;

@@ -27,7 +27,8 @@ class UploadRoutes {
   net::HttpResponse create(const Call& call);
   void require_room(const uploads::Upload& upload) const;
   net::HttpResponse receive(const Call& call, const uploads::Upload& upload) const;
-  void discard(const std::string& id) const;
+  net::HttpResponse sum_of_part(const Call& call, const uploads::Upload& upload) const;
+  void discard(const std::string& id, const std::string& revision) const;
   void retry(const std::string& id) const;
 
   const Config::Studio settings_;

@@ -16,6 +16,7 @@ export const en = {
   notFound: "This lecture isn’t available.",
   replaced: "This lecture has a new recording.",
   forbidden: "You don’t have access to this lecture.",
+  unreleased: "This lecture has not been released yet.",
   notYet: (date: string) => `This lecture opens on ${date}.`,
   expired: "Your sign-in has expired. Open the lecture again from your course page.",
   rewound: "After an interruption, the lecture had to go back.",

@@ -25,6 +25,7 @@ export const es: Words = {
   notFound: "Esta clase no está disponible.",
   replaced: "Esta clase tiene una grabación nueva.",
   forbidden: "No tienes acceso a esta clase.",
+  unreleased: "Esta clase aún no se ha publicado.",
   notYet: (date) => `Esta clase se abre el ${date}.`,
   expired: "Tu sesión ha caducado. Vuelve a abrir la clase desde la página del curso.",
   rewound: "Tras una interrupción, la clase tuvo que retroceder.",

@@ -25,6 +25,7 @@ export const pt: Words = {
   notFound: "Esta aula não está disponível.",
   replaced: "Esta aula tem uma nova gravação.",
   forbidden: "Você não tem acesso a esta aula.",
+  unreleased: "Esta aula ainda não foi publicada.",
   notYet: (date) => `Esta aula abre em ${date}.`,
   expired: "Sua sessão expirou. Abra a aula de novo pela página do curso.",
   rewound: "Após uma interrupção, a aula precisou voltar.",

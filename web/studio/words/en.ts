@@ -15,6 +15,8 @@ export const en = {
   uploadHint: "Or drop video or sound files here. Students see nothing until you release it.",
   tooLarge: (name: string, gigabytes: string) =>
     `“${name}” is too large. The limit is ${gigabytes} GB.`,
+  notUploaded: "Not uploaded.",
+  deleteUpload: (name: string) => `“${name}” is fully uploaded. Delete it? This cannot be undone.`,
   uploading: (percent: number) => `Uploading: ${percent}%. Keep this page open.`,
   interrupted: "The connection is lost. The upload goes on when it is back.",
   unfinished: "Not fully uploaded. Choose the same file again to go on from here.",
@@ -48,6 +50,8 @@ export const en = {
   takeOver: "Take them over",
   takeOverHint:
     "They keep their order, release and links. The other course can still watch them, and you edit them here.",
+  askTakeOver: (course: string) =>
+    `Move the lectures of “${course}” to this course? Students here can at once watch those that are open there. The other course can still watch them, but its teachers can no longer edit them. Only support can undo this.`,
   takenOver: "The lectures are now in this course.",
   pickHint: "Choose the lecture to put into the course page.",
   pick: "Choose",
@@ -55,6 +59,8 @@ export const en = {
 
   // One lecture.
   back: "← All lectures",
+  unsaved: "Some of your changes are not saved. Each part has its own button to save it.",
+  leaveUnsaved: "Leave without saving",
   shared:
     "Other courses show this lecture too. Every change but its release applies to them as well.",
   title: "Title",
@@ -62,6 +68,7 @@ export const en = {
   release: "Release in this course",
   opensAt: "Opens at this time, by your clock:",
   releaseTime: "Time of release",
+  pastRelease: (time: string) => `${time} is in the past. Open the lecture to students now?`,
   saveRelease: "Save release",
   figures: "How it was watched",
   tooFew: "These figures appear once five students of this course have watched the same part.",
@@ -100,6 +107,11 @@ export const en = {
   captionFile: "Caption file",
   language: "Language, such as en or pt-BR",
   addCaptions: "Add captions",
+  deleteCaptions: (language: string) =>
+    `Delete the captions in ${language}? This cannot be undone.`,
+  replaceCaptions: (language: string, file: string) =>
+    `This lecture already has captions in ${language}. Replace them with “${file}”? If that file is in another language, cancel and change the language.`,
+  replace: "Replace",
   download: "Download",
   remove: "Remove lecture",
   removeHint: "A removed lecture goes from all its courses at once. You can restore it for a week.",
@@ -134,7 +146,10 @@ export const en = {
     not_owner: "Another course owns this lecture, so you cannot change that.",
     not_visited: "Open “Manage lectures” in the other course first.",
     not_found: "That is no longer there.",
-    conflict: "That has changed meanwhile. Look again.",
+    conflict: "Not done, because it has changed meanwhile. Open it again from the list to see how.",
+    twin_chapters: "Two chapters begin at the same time.",
+    bad_language: "Write the language as a code, such as en or pt-BR.",
+    file_changed: "The file has changed or moved since you chose it. Choose it again.",
     invalid: "That cannot be saved.",
     bad_time: "Write a time such as 12:30 or 1:05:00.",
     bad_captions: "That file cannot be used as captions for this lecture.",

@@ -18,6 +18,9 @@ export const es: Words = {
     "O suelta aquí archivos de vídeo o de audio. Los estudiantes no ven nada hasta que lo publiques.",
   tooLarge: (name: string, gigabytes: string) =>
     `«${name}» es demasiado grande. El límite es de ${gigabytes} GB.`,
+  notUploaded: "No se ha subido.",
+  deleteUpload: (name: string) =>
+    `«${name}» ya se ha subido. ¿Eliminar la grabación? No se puede deshacer.`,
   uploading: (percent: number) => `Subiendo: ${percent} %. Mantén abierta esta página.`,
   interrupted: "Se ha perdido la conexión. La subida continuará cuando vuelva.",
   unfinished:
@@ -52,6 +55,8 @@ export const es: Words = {
   takeOver: "Traerlas",
   takeOverHint:
     "Conservan su orden, su publicación y sus enlaces. El otro curso puede seguir viéndolas, y tú las editas aquí.",
+  askTakeOver: (course: string) =>
+    `¿Traer las clases de «${course}» a este curso? Los estudiantes de aquí podrán ver enseguida las que estén publicadas allí. El otro curso podrá seguir viéndolas, pero su profesorado ya no podrá editarlas. Solo el soporte puede deshacerlo.`,
   takenOver: "Las clases ya están en este curso.",
   pickHint: "Elige la clase que quieres poner en la página del curso.",
   pick: "Elegir",
@@ -59,6 +64,9 @@ export const es: Words = {
 
   // One lecture.
   back: "← Todas las clases",
+  unsaved:
+    "Algunos de tus cambios no están guardados. Cada parte tiene su propio botón para guardarla.",
+  leaveUnsaved: "Salir sin guardar",
   shared:
     "Otros cursos también muestran esta clase. Todo cambio, salvo la publicación, les afecta también.",
   title: "Título",
@@ -66,6 +74,7 @@ export const es: Words = {
   release: "Publicación en este curso",
   opensAt: "Se abre en este momento, según tu reloj:",
   releaseTime: "Fecha y hora de publicación",
+  pastRelease: (time: string) => `El ${time} ya ha pasado. ¿Publicar la clase ahora?`,
   saveRelease: "Guardar publicación",
   figures: "Cómo se ha visto",
   tooFew:
@@ -105,6 +114,11 @@ export const es: Words = {
   captionFile: "Archivo de subtítulos",
   language: "Idioma, como es o pt-BR",
   addCaptions: "Añadir subtítulos",
+  deleteCaptions: (language: string) =>
+    `¿Eliminar los subtítulos en ${language}? No se puede deshacer.`,
+  replaceCaptions: (language: string, file: string) =>
+    `Esta clase ya tiene subtítulos en ${language}. ¿Sustituirlos por «${file}»? Si ese archivo está en otro idioma, cancela y cambia el idioma.`,
+  replace: "Sustituir",
   download: "Descargar",
   remove: "Retirar la clase",
   removeHint:
@@ -141,7 +155,11 @@ export const es: Words = {
     not_owner: "Esta clase pertenece a otro curso, así que no puedes cambiar eso.",
     not_visited: "Abre primero «Gestionar clases» en el otro curso.",
     not_found: "Eso ya no existe.",
-    conflict: "Eso ha cambiado mientras tanto. Vuelve a mirarlo.",
+    conflict:
+      "No se ha hecho, porque ha cambiado mientras tanto. Vuelve a abrirlo desde la lista para ver cómo.",
+    twin_chapters: "Dos capítulos empiezan en el mismo momento.",
+    bad_language: "Escribe el idioma como un código, por ejemplo es o pt-BR.",
+    file_changed: "El archivo ha cambiado o se ha movido desde que lo elegiste. Elígelo de nuevo.",
     invalid: "No se puede guardar.",
     bad_time: "Escribe un tiempo como 12:30 o 1:05:00.",
     bad_captions: "Ese archivo no sirve como subtítulos de esta clase.",

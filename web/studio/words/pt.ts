@@ -18,6 +18,9 @@ export const pt: Words = {
     "Ou solte aqui arquivos de vídeo ou de áudio. Os estudantes não veem nada até você publicar.",
   tooLarge: (name: string, gigabytes: string) =>
     `“${name}” é grande demais. O limite é de ${gigabytes} GB.`,
+  notUploaded: "Não foi enviado.",
+  deleteUpload: (name: string) =>
+    `O envio de “${name}” já terminou. Excluir a gravação? Não é possível desfazer.`,
   uploading: (percent: number) => `Enviando: ${percent}%. Mantenha esta página aberta.`,
   interrupted: "A conexão caiu. O envio continua quando ela voltar.",
   unfinished: "O envio está incompleto. Escolha o mesmo arquivo de novo para continuar daqui.",
@@ -51,6 +54,8 @@ export const pt: Words = {
   takeOver: "Trazer as aulas",
   takeOverHint:
     "Elas mantêm a ordem, a publicação e os links. O outro curso ainda pode assistir, e você as edita aqui.",
+  askTakeOver: (course: string) =>
+    `Trazer as aulas de “${course}” para este curso? Os estudantes daqui poderão assistir de imediato às que estiverem publicadas lá. O outro curso ainda poderá assistir, mas seus professores não poderão mais editá-las. Só o suporte pode desfazer isso.`,
   takenOver: "As aulas agora estão neste curso.",
   pickHint: "Escolha a aula para colocar na página do curso.",
   pick: "Escolher",
@@ -58,6 +63,9 @@ export const pt: Words = {
 
   // One lecture.
   back: "← Todas as aulas",
+  unsaved:
+    "Algumas das suas mudanças não foram salvas. Cada parte tem seu próprio botão para salvar.",
+  leaveUnsaved: "Sair sem salvar",
   shared:
     "Outros cursos também mostram esta aula. Toda mudança, exceto a publicação, vale para eles também.",
   title: "Título",
@@ -65,6 +73,7 @@ export const pt: Words = {
   release: "Publicação neste curso",
   opensAt: "Abre neste momento, pelo seu relógio:",
   releaseTime: "Data e hora da publicação",
+  pastRelease: (time: string) => `${time} já passou. Publicar a aula agora?`,
   saveRelease: "Salvar publicação",
   figures: "Como foi assistida",
   tooFew:
@@ -104,6 +113,11 @@ export const pt: Words = {
   captionFile: "Arquivo de legendas",
   language: "Idioma, como pt-BR ou en",
   addCaptions: "Adicionar legendas",
+  deleteCaptions: (language: string) =>
+    `Excluir as legendas em ${language}? Não é possível desfazer.`,
+  replaceCaptions: (language: string, file: string) =>
+    `Esta aula já tem legendas em ${language}. Substituí-las por “${file}”? Se esse arquivo estiver em outro idioma, cancele e mude o idioma.`,
+  replace: "Substituir",
   download: "Baixar",
   remove: "Remover a aula",
   removeHint:
@@ -140,7 +154,11 @@ export const pt: Words = {
     not_owner: "Esta aula pertence a outro curso, então você não pode mudar isso.",
     not_visited: "Abra primeiro “Gerenciar aulas” no outro curso.",
     not_found: "Isso não existe mais.",
-    conflict: "Isso mudou nesse meio-tempo. Confira de novo.",
+    conflict:
+      "Não foi feito, porque isso mudou nesse meio-tempo. Abra de novo pela lista para ver como.",
+    twin_chapters: "Dois capítulos começam no mesmo momento.",
+    bad_language: "Escreva o idioma como um código, por exemplo pt-BR ou en.",
+    file_changed: "O arquivo mudou ou foi movido desde que você o escolheu. Escolha-o de novo.",
     invalid: "Não é possível salvar.",
     bad_time: "Escreva um tempo como 12:30 ou 1:05:00.",
     bad_captions: "Esse arquivo não serve como legendas desta aula.",

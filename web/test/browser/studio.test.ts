@@ -280,11 +280,12 @@ test(
   },
 );
 
-test("a copied course takes over with one press, and its old links work", IN_A_FRAME, async () => {
+test("a copied course takes over, and its old links work", IN_A_FRAME, async () => {
   const lecture = await addLecture("Last term", "30");
   await (await manage("30"))[0].close();
   const [teacher, frame] = await manage("31");
   await frame.locator('#others [data-row="30"] button').click();
+  await frame.getByRole("dialog").getByText("Take them over").click();
   await frame.locator("#lectures").getByText("Last term").waitFor();
   await cluster.awaitLecture(`${lecture}`, "--course", "31");
   const [student, page] = await launch("student", { course: "31", lecture });
@@ -303,7 +304,21 @@ test(
     assert(refusal.url().endsWith("/lti/launch"));
     const [teacher, frame] = await launch("teacher", { ...link, teacher: true });
     const picking = teacher.page.waitForRequest("**/lti/pick");
-    await press(frame, "Escolher", "JWT=");
+    let picks = 0;
+    teacher.page.on("request", (request) => void (request.url().endsWith("/lti/pick") && picks++));
+    // The platform is slow to take the answer: the page has looked again after both presses.
+    let looks = 0;
+    await frame.locator("#lectures .pick").waitFor();
+    const bothDone = teacher.page.waitForRequest(
+      (request) => picks > 0 && request.url().includes("/studio/course") && ++looks === 2,
+    );
+    await teacher.page.route("**", async (route) => {
+      if (route.request().postData()?.startsWith("JWT=")) await bothDone;
+      await route.continue();
+    });
+    await frame.getByRole("button", { name: "Escolher" }).dblclick();
+    await frame.getByText("JWT=").waitFor();
+    assert.equal(picks, 1);
     const [header, claims, signature] = (await frame.innerText("body"))
       .slice("JWT=".length)
       .split(".");

@@ -243,3 +243,22 @@ test("Sign out ends the sign-in in every tab, and in their history", async (t) =
   await page.goto(await linkFor("ada"));
   await expectStudent(page, "ada");
 });
+
+test("nothing that a tab or its history keeps is of use after Sign out", async (t) => {
+  const device = await newDevice(t);
+  const page = await openTab(device, await linkFor("ada", "?lecture=3&lang=en"));
+  await expectStudent(page, "ada");
+  // An earlier entry, or a tab that is at another site, keeps these whatever the page does.
+  const kept = await page.evaluate<string[]>("[history.state, ...Object.values(sessionStorage)]");
+  const cookies = (await device.cookies()).map(({ value }) => value);
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await expectNobody(page);
+  assert.equal(await page.evaluate("sessionStorage.length"), 0);
+  assert((await device.cookies()).every(({ value }) => !cookies.includes(value)));
+  assert.equal(kept.length, 2);
+  for (const value of kept) {
+    const headers = { Authorization: `Bearer ${value}` };
+    assert.equal((await fetch(`${cluster.origin}/v1/lectures`, { headers })).status, 401);
+  }
+  assert(page.url().endsWith("?lang=en"));
+});

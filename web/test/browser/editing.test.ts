@@ -1,0 +1,229 @@
+// The teacher's page does what the teacher saw and meant, and one slip destroys or publishes nothing.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import type { ConvoyPlayer } from "../../player/player.js";
+import { type Lecture, UNSCHEDULED } from "../../studio/client.js";
+import { assertAccessible } from "./study.js";
+import { cluster, courseWith, edit, holdUp, manage, overviewOf, press } from "./teacher.js";
+
+const BACK = "← All lectures";
+
+const lectureOf = async (course: string): Promise<Lecture> =>
+  (await overviewOf(course)).lectures[0]!;
+const type = (page: Page, name: string, text: string) => page.fill(`#editor [name=${name}]`, text);
+
+async function addCaptions(page: Page, language: string, words: string): Promise<void> {
+  const buffer = Buffer.from(words && `1\n00:00:00,000 --> 00:00:08,000\n${words}\n`);
+  await page.setInputFiles("[name=captions]", { name: "a.srt", mimeType: "text/plain", buffer });
+  await type(page, "language", language);
+  await page.click("#captions .main");
+}
+
+test("work that waits for its turn is done to the lecture that was open at the press", async (t) => {
+  const course = await courseWith("Hide", "Drop", "Keep");
+  const page = await manage(t, course);
+  const release = await holdUp(page, "PATCH");
+  await edit(page, "Hide");
+  await type(page, "title", "Veiled");
+  await press(page, "Save");
+  await page.check("[value=never]");
+  await press(page, "Save release");
+  await press(page, BACK);
+  await edit(page, "Drop");
+  await type(page, "title", "Dropped");
+  await press(page, "Save");
+  await press(page, "Remove lecture");
+  await edit(page, "Keep");
+  release();
+  await page.getByText("The lecture is removed.").waitFor();
+  const { lectures, removed } = await overviewOf(course);
+  assert.deepEqual(
+    lectures.map((each) => [each.title, each.release]),
+    [
+      ["Veiled", UNSCHEDULED],
+      ["Keep", null],
+    ],
+  );
+  assert.deepEqual(
+    removed.map(({ title }) => title),
+    ["Dropped"],
+  );
+});
+
+test("an editor that was left open overwrites nothing of a colleague's", async (t) => {
+  const course = await courseWith("Nets");
+  const [ada, tom] = [await manage(t, course, "ada"), await manage(t, course, "tom")];
+  for (const page of [ada, tom]) await edit(page, "Nets");
+  await type(tom, "chapters", "0:04 Links");
+  await press(tom, "Save chapters", "Saved.");
+  await type(tom, "end", "0:06");
+  await press(tom, "Save trim", "Students now get");
+  await addCaptions(tom, "en", "Tom's");
+  await tom.getByText("English (en)").waitFor();
+  const toms = await lectureOf(course);
+
+  await type(ada, "chapters", "0:02 Routers");
+  await press(ada, "Save chapters", "changed meanwhile");
+  await type(ada, "first", "0:02");
+  await press(ada, "Save trim", "changed meanwhile");
+  await addCaptions(ada, "en", "Ada's");
+  await ada.getByText("changed meanwhile").waitFor();
+  assert.deepEqual(await lectureOf(course), toms);
+
+  // What he left alone is no conflict, and saving it does not make her other forms current.
+  await type(ada, "title", "Networks");
+  await press(ada, "Save", "Saved.");
+  await press(ada, "Save chapters", "changed meanwhile");
+  assert.equal(await ada.inputValue("[name=chapters]"), "0:02 Routers");
+});
+
+test("captions are deleted or replaced only after a question", async (t) => {
+  const course = await courseWith("Tongues");
+  const page = await manage(t, course);
+  const languages = async () =>
+    (await lectureOf(course)).caption_tracks.map((each) => each.language);
+  await edit(page, "Tongues");
+  for (const language of ["en", "es", "fr"]) {
+    await addCaptions(page, language, "Words");
+    await page.locator(`#tracks [data-row=${language}]`).waitFor();
+  }
+  const { revision } = await lectureOf(course);
+  await t.test("a file under a language that it has", async () => {
+    await addCaptions(page, "EN", "Palabras");
+    await page.getByText("already has captions in English").waitFor();
+    await assertAccessible(page);
+    await press(page, "Cancel");
+    assert.equal((await lectureOf(course)).revision, revision);
+  });
+  await t.test("a double click on Delete", async () => {
+    await page.dblclick("#tracks [data-row=es] .delete", { delay: 200 });
+    assert.deepEqual(await languages(), ["en", "es", "fr"]);
+    await press(page, "Delete", "Saved.");
+    assert.deepEqual(await languages(), ["en", "fr"]);
+  });
+});
+
+test("a take-over says what it does and asks, and a double click makes it once", async (t) => {
+  const [old, fresh] = [await courseWith("Last term"), await courseWith()];
+  await manage(t, old, "both");
+  const page = await manage(t, fresh, "both");
+  let asked = 0;
+  page.on("request", (request) => void (request.url().includes("take-over") && asked++));
+  await page.dblclick("#others button");
+  await page.getByText("its teachers can no longer edit them").waitFor();
+  assert.equal(asked, 0);
+  await page.dblclick("#yes");
+  await page.locator("#lectures").getByText("Last term").waitFor();
+  assert.equal(asked, 1);
+});
+
+test("a release in the past is made only after a question", async (t) => {
+  const course = await courseWith("Exam");
+  const page = await manage(t, course);
+  await edit(page, "Exam");
+  await page.check("[value=never]");
+  await press(page, "Save release", "Saved.");
+  await type(page, "at", "2020-02-01T12:00");
+  await press(page, "Save release", "is in the past");
+  await press(page, "Cancel");
+  assert.equal((await lectureOf(course)).release, UNSCHEDULED);
+  await press(page, "Save release");
+  await press(page, "Release now", "Saved.");
+  assert(await page.isChecked("[value=now]"));
+});
+
+test("a link to a hidden lecture tells the course's students that it is not released", async (t) => {
+  const course = await courseWith("Soon");
+  const page = await manage(t, course);
+  await edit(page, "Soon");
+  await page.check("[value=never]");
+  await press(page, "Save release", "Saved.");
+  const token = await cluster.convoy("token", "ada", "--course", course);
+  await page.goto(`${cluster.origin}/?lecture=${(await lectureOf(course)).id}#token=${token}`);
+  await page.getByText("has not been released yet").first().waitFor();
+});
+
+test("what is typed outlasts another form's save, and is left only after a question", async (t) => {
+  const page = await manage(t, await courseWith("Draft"));
+  await edit(page, "Draft");
+  await type(page, "chapters", "0:02 Typed");
+  await type(page, "title", "Final");
+  await press(page, "Save", "Saved.");
+  await press(page, BACK, "are not saved");
+  await press(page, "Cancel");
+  assert.equal(await page.inputValue("[name=chapters]"), "0:02 Typed");
+  await press(page, "Save chapters", "Saved.");
+  await press(page, BACK, "Upload recordings");
+});
+
+test("the preview has the chapters and captions that were just saved", async (t) => {
+  const page = await manage(t, await courseWith("Seen"));
+  const player = page.locator("convoy-player");
+  await edit(page, "Seen");
+  await player.locator("#start").waitFor();
+  await type(page, "chapters", "0:02 Eigenvalues");
+  await press(page, "Save chapters");
+  await page.waitForFunction(() =>
+    JSON.stringify(
+      document.querySelector<ConvoyPlayer>("convoy-player")!.session?.lecture ?? "",
+    ).includes("Eigenvalues"),
+  );
+  await addCaptions(page, "en", "First words");
+  await page.locator("#tracks li").waitFor();
+  await page.waitForFunction(() =>
+    JSON.stringify(
+      document.querySelector<ConvoyPlayer>("convoy-player")!.session?.lecture ?? "",
+    ).includes('"en"'),
+  );
+});
+
+test("a trimmed lecture's plots span what its bar does", async (t) => {
+  const page = await manage(t, await courseWith("Cut"));
+  const spans = [0, 5].map((from_s) => ({
+    from_s,
+    to_s: from_s + 5,
+    watched: 5,
+    rewound: 0,
+    left: 0,
+  }));
+  await page.route("**/figures?*", async (route) =>
+    route.fulfill({
+      headers: { "Access-Control-Allow-Origin": "*" },
+      json: { hidden: false, spans },
+    }),
+  );
+  await edit(page, "Cut");
+  await type(page, "first", "0:02");
+  await type(page, "end", "0:06");
+  await press(page, "Save trim", "Students now get");
+  await page.locator("#axis").waitFor();
+  assert.equal(
+    await page.textContent("#axis").then((text) => text!.trim()),
+    "0:020:030:040:050:06",
+  );
+});
+
+test("trouble outlasts a later success, is in the page's language, and can be dismissed", async (t) => {
+  const page = await manage(t, await courseWith("Tema"), undefined, "es");
+  await page.setViewportSize({ width: 320, height: 568 });
+  const release = await holdUp(page, "PUT");
+  await edit(page, "Tema");
+  await addCaptions(page, "es", "");
+  await press(page, "Guardar");
+  release();
+  await page.getByText("Guardado.").waitFor();
+  assert.equal(
+    await page.textContent("#message"),
+    "Tema: Ese archivo no sirve como subtítulos de esta clase.\nGuardado.",
+  );
+  await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
+  const [last, notice] = await Promise.all(
+    ["#remove", "#notice"].map((each) => page.locator(each).boundingBox()),
+  );
+  assert(last!.y + last!.height < notice!.y);
+  await assertAccessible(page, "#notice");
+  await press(page, "Entendido");
+  assert.equal(await page.textContent("#message"), "");
+});
