@@ -25,6 +25,9 @@ The cookie is set twice, once partitioned. Where neither sticks, `localStorage` 
 the last session, and the restored tab was signed in. No page can tell that from Back, so the catalogue has a Sign out button.
 The cost is that one browser profile has one student at a time.
 
+No page can erase another entry's state, or the storage of a tab that is at another site. So both hold the token encrypted, and the key is in that cookie,
+which Sign out and the next student overwrite. Telling the edges in its place would need a record for each sign-in that ends, and a store with a quorum.
+
 A launch hands its token over in `window.name`, which needs no storage. A frame's name belongs to its course page, so there it is a fragment
 that a script sets and only a frame accepts. Reloading the launch's page with the token in its state was dropped untried, as a browser may post the launch again.
 
@@ -38,13 +41,25 @@ that a script sets and only a frame accepts. Reloading the launch's page with th
 | The edge asks about a bare token while it serves it | **Chosen.** One read for each connection or request, in the batch with its other reads. Sealed tokens need none |
 
 The exchange returns the same JWT with a seal, and not a new token. So its expiry, key and issuer stay what they were, and a link that was
-forged with a leaked key dies with that key. The record is a set of attempts, and an attempt wins if it finds itself alone. There are never two winners, but two
-that meet at different edges within a round trip can both lose.
+forged with a leaked key dies with that key. The record was a set of attempts, and an attempt won if it found itself alone. There were never two winners, but two
+that met at different edges within a round trip could both lose. It is now a race, below.
 
-What remains: an edge that has not met a spent token serves it until the store answers, and for the whole connection if there is no quorum. The question
+What remains: an edge that has not met a spent token serves it until a replica answers. The question
 leaves before the read of the student's place, but may go to another shard.
 
 The README's trial opens one link in two tabs. The second tab is refused, and asks the open pages. That gives nobody more than the first tab shows.
+
+### Two openings together
+
+| Option | Why not, or why |
+|---|---|
+| The highest number wins | One that found itself alone has been told that it won, and a higher one cannot know |
+| The losers begin a second round | The same: an attempt that saw a rival cannot know that the rival saw it |
+| Paxos, as for the first issuer | It needs a ballot that no other attempt has, and rivals fight where they could help each other |
+| A race: each moves the leader on a step, and a lead of two wins | **Chosen.** It needs only entries that rise. An opening costs a second write |
+
+An attempt acts only on a record that it has written and got back unchanged. Two quorums share a replica, so of any two such records one contains the other.
+Take one in which A leads by two. A step that was decided on a smaller record leaves its attempt at least one behind A, and on any larger one A leads. So A stays the leader.
 
 ## Sign-outs
 

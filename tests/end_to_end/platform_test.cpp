@@ -169,6 +169,30 @@ TEST_F(CoursePlatform, ALaunchNeedsARecentLoginInTheSameBrowser) {
   EXPECT_FALSE(odd.headers.contains("set-cookie"));
 }
 
+TEST_F(CoursePlatform, ALaunchFromBeforeASignOutCannotBePostedAgain) {
+  publish({key_});
+  start();
+  const Login login = log_in();
+  const std::string secret = fmt::format("random.{}", seconds_since_1970() + 500);
+  const Login postdated{login.state,
+                        boost::algorithm::hex_lower(crypto::hmac_sha256(secret, "nonce")), secret};
+  for (const Login& each : {login, postdated}) ASSERT_EQ(launch(key_, each).status, 303);
+  operate({"sign-out", "ada"});
+  wait_until("the edge knows", [&] { return status_with(token_of(key_)) == 401; });
+  for (const Login& each : {login, postdated})
+    EXPECT_THAT(launch(key_, each).headers["www-authenticate"], HasSubstr("signed_out"));
+  EXPECT_EQ(launch(key_, log_in()).status, 303);
+}
+
+TEST_F(CoursePlatform, ATokenInWholeSecondsWorksAsSoonAsASignOutHasReturned) {
+  publish({key_});
+  start();
+  operate({"sign-out", "ada"});
+  const std::string token = token_of(key_, {{"iat", seconds_since_1970()}});
+  wait_until("the edge knows", [&] { return status_with(token_of(key_)) == 401; });
+  EXPECT_EQ(status_with(token), 200);
+}
+
 TEST_F(CoursePlatform, ALaunchThatWaitedForAKeyAndCannotBeSignedEndsNoEdge) {
   const auth::KeyFolder keys{cluster_.config().keys.folder};
   publish({key_});

@@ -107,12 +107,12 @@ TEST_F(SignIns, ALinkIsExchangedOnceAndItsTokenIsThenRefusedAtEveryEdge) {
              [&] { return ask(edge(2), "/v1/lectures/7/start", started).status == 401; });
 }
 
-TEST_F(SignIns, NoTwoWhoOpenALinkTogetherAreBothSignedIn) {
+TEST_F(SignIns, OfTwoWhoOpenALinkTogetherExactlyOneIsSignedIn) {
   for (int round = 0; round < 20; ++round) {
     const std::string link = token_for({"ada"});
     auto rival = std::async(std::launch::async, [&] { return exchange(2, link, "2").status; });
     const int own = exchange(1, link, "1").status;
-    EXPECT_THAT(own + rival.get(), testing::AnyOf(200 + 401, 401 + 401));
+    EXPECT_EQ(own + rival.get(), 200 + 401);
   }
 }
 
@@ -126,6 +126,25 @@ TEST_F(SignIns, WithoutAQuorumALinkWaitsAndPlaybackGoesOn) {
   EXPECT_EQ(ask(edge(2), "/v1/lectures", token_for({"eve"})).status, 200);
   cluster_.start_all();
   EXPECT_EQ(exchange(2, link, "2").status, 200);
+}
+
+TEST_F(SignIns, OneReplicasWordClosesASpentLinksConnection) {
+  const std::vector<std::string> stores = cluster_.probe().names("store");
+  const std::string link = token_for({"ada"});
+  cluster_.stop(stores.at(0));  // So the last one is in the link's quorum.
+  ASSERT_EQ(exchange(1, link, "1").status, 200);
+  cluster_.stop(stores.at(1));
+  EXPECT_THAT(Watcher(edge(2), link).last_word(), HasSubstr("has been used"));
+}
+
+TEST_F(SignIns, AnEdgeAsksAboutALinkUntilTheStoreAnswers) {
+  const std::string link = token_for({"ada"});
+  ASSERT_EQ(exchange(1, link, "1").status, 200);
+  kill("store");
+  Watcher watcher(edge(2), link);
+  ASSERT_EQ(ask(edge(2), "/v1/lectures", link).status, 200) << "it waits for the question to fail";
+  cluster_.launch(cluster_.probe().names("store"));
+  EXPECT_THAT(watcher.last_word(), HasSubstr("has been used"));
 }
 
 TEST_F(SignIns, ASignOutClosesOneStudentsConnectionsAtEveryEdge) {

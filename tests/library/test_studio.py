@@ -287,6 +287,58 @@ class InAFolder(unittest.TestCase):
         self.cluster.run("sign-out", f"ada-{self.course}")
         wait_until("the sign-out", lambda: self.ask("GET", path, token=sign_in).status == 401)
 
+    def test_requests_that_were_open_at_a_sign_out_change_nothing(self):
+        lecture = self.lecture()
+        upload = self.create(3).getheader("Location")
+        before = self.overview()
+        edit = f"/v1/studio/lectures/{lecture}?course={self.course}&revision={before['lectures'][0]['revision']}"
+        held = []
+        for path, body in ((upload, b"abc"), (edit, b'{"removed": true}')):
+            connection = self.enterContext(socket.create_connection(("127.0.0.1", self.studio.port), 90))
+            headers = {"Host": "a", "Authorization": f"Bearer {self.teacher}", "Tus-Resumable": "1.0.0", "Upload-Offset": 0,
+                       "Content-Length": len(body), "Expect": "100-continue", **PART}
+            connection.sendall("\r\n".join([f"PATCH {path} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items()), "\r\n"]).encode())
+            self.assertIn(b" 100 ", connection.recv(1000))
+            held.append((connection, body))
+        self.cluster.run("sign-out", f"ada-{self.course}")
+        for connection, body in held:
+            connection.sendall(body)
+            self.assertEqual(connection.recv(12), b"HTTP/1.1 401")
+        self.assertEqual(self.overview(token=self.token("cy", self.course, "--teacher")), before)
+
+    def test_a_token_that_may_be_a_spent_link_waits_for_the_store(self):
+        path = f"/v1/studio/course?course={self.course}"
+        links = [self.token("ada", self.course, "--teacher") for _ in range(2)]
+        sign_ins = [ask(self.edge, link, "POST", "/v1/sign-in", "1").body.decode() for link in links]
+        self.assertEqual(self.ask("GET", path, token=links[0]).status, 401)
+        nodes = subprocess.check_output(["ps", "-ww", "--ppid", str(self.cluster.up.pid), "-o", "pid=,args="], text=True)
+        stores = [int(line.split()[0]) for line in nodes.splitlines() if "store" in line.split()]
+        try:
+            for store in stores:
+                os.kill(store, signal.SIGSTOP)
+            self.assertEqual([self.ask("GET", path, token=token).status for token in (sign_ins[0], *links)], [200, 401, 503])
+        finally:
+            for store in stores:
+                os.kill(store, signal.SIGCONT)
+        wait_until("the store", lambda: self.ask("GET", path).status == 200)
+
+    def test_a_deletion_that_was_held_up_spares_an_upload_that_is_whole_by_then(self):
+        self.restart(conversions=0)
+        upload = self.create(3).getheader("Location")
+        seen = self.ask("GET", upload).json["revision"]
+        self.send(upload, 0, b"abc")
+        self.assertEqual([self.ask("DELETE", upload + query).status for query in ("", f"?revision={seen}")], [409, 409])
+        self.assertEqual(self.ask("DELETE", f"{upload}?revision={self.ask('GET', upload).json['revision']}").status, 204)
+
+    def test_a_visit_under_another_issuer_allows_no_take_over(self):
+        self.lecture()
+        self.overview()
+        copy = self.cluster.run("token", f"ada-{self.course}", "--course", "copy", "--teacher").stdout.strip()
+        self.assertEqual(len(self.overview("copy", copy)["other_courses"]), 1)
+        with mock.patch.dict(os.environ, CONVOY_PLATFORM_ISSUER="https://other.example", CONVOY_PLATFORM_KEYS_URL=f"http://127.0.0.1:{self.edge}/lti/keys"):
+            self.restart()
+        self.assertEqual(self.overview("copy", copy)["other_courses"], [])
+
     def test_a_trim_hides_what_it_removes_and_can_be_undone(self):
         lecture = self.lecture()
         captions = f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language="

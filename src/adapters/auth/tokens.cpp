@@ -165,11 +165,11 @@ TokenKeys TokenKeys::generate() {
 }
 
 std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry,
-                                    const std::string& launched_by,
-                                    const std::string& course_title) const {
+                                    const std::string& launched_by, const std::string& course_title,
+                                    WallTime issued) const {
   json claims{{"lectures", grant.lectures ? json(*grant.lectures) : json("all")}};
   // Finer than a second: each is a link of its own, and one made just after a sign-out is valid.
-  claims["iat"] = seconds_since_1970(std::chrono::system_clock::now());
+  claims["iat"] = seconds_since_1970(issued);
   if (!grant.courses.empty()) claims["courses"] = grant.courses;
   if (grant.preview) claims["preview"] = true;
   if (grant.teacher) claims["teacher"] = true;

@@ -47,7 +47,8 @@ class TokenKeys {
   // Both throw std::invalid_argument for a token that would not verify. One that a platform's
   // launch earned names its issuer, and is void under another, to whom the id means someone else.
   std::string issue_viewer(const Grant& grant, WallTime expiry, const std::string& launched_by = {},
-                           const std::string& course_title = {}) const;
+                           const std::string& course_title = {},
+                           WallTime issued = std::chrono::system_clock::now()) const;
   std::string issue_admin(const std::string& name, WallTime expiry,
                           Scope scope = Scope::kMonitor) const;
 

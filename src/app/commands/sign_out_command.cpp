@@ -1,4 +1,5 @@
 #include <iostream>
+#include <thread>
 
 #include "adapters/auth/sign_in.h"
 #include "adapters/auth/tokens.h"
@@ -18,6 +19,8 @@ Command::Action define(CLI::App& app) {
     Console console(config());
     console.run(
         sign_out(console.session(), auth::name_of_student(*student), auth::kLongestLifetime));
+    // A platform gives `iat` in whole seconds, so its tokens of this second are void too.
+    std::this_thread::sleep_for(1s);
     std::cout << fmt::format(
         "Every token that \"{}\" has been given so far is void, and edges close its connections.\n"
         "A new one works if it has an `iat`, as those of launches and `convoy token` do.\n",

@@ -60,7 +60,7 @@ void Doorkeeper::exchange(const net::HttpRequest& request, const net::HttpReply&
     return reply(net::text_response(400, "the body must be a random number, the same in a retry"));
   }
   const std::uint64_t link = grant->proof.link;
-  // Two that reach the store together could both lose.
+  // Two that reach the store together would only hold each other up.
   if (!exchanging_.insert(link).second) return reply(cannot_exchange());
   store::use_link(
       net::EventLoop::now(), store_, link, grant->proof.expiry_s, *attempt,
@@ -81,13 +81,27 @@ void Doorkeeper::exchange(const net::HttpRequest& request, const net::HttpReply&
 // The question leaves before any that the request itself puts to the store.
 void Doorkeeper::look_up(Time now, const Proof& proof) {
   if (proof.link == 0 || !looking_up_.try_emplace(proof.link).second) return;
-  store::find_link(now, store_, proof.link, [this, link = proof.link](Time then, bool used) {
-    if (used) {
-      tokens_.note_used_link(link);
-      close_withdrawn(then);
-    }
-    const auto waiting = looking_up_.extract(link);
-    for (const auto& send : waiting.mapped()) send();
+  store::find_link(now, store_, proof.link,
+                   [this, link = proof.link](Time then, std::optional<bool> used) {
+                     if (!used) {
+                       unknown_.insert(link);
+                     } else if (*used) {
+                       tokens_.note_used_link(link);
+                       close_withdrawn(then);
+                     }
+                     const auto waiting = looking_up_.extract(link);
+                     for (const auto& send : waiting.mapped()) send();
+                   });
+}
+
+// Only for those that still have a connection.
+void Doorkeeper::look_up_again(Time now) {
+  // So it costs a store in trouble no more than those viewers' saves do.
+  next_look_up_ = now + promise::kSaveInterval;
+  const std::set<std::uint64_t> links = std::exchange(unknown_, {});
+  edge_.close_withdrawn(now, [&](const Grant& grant) {
+    if (links.contains(grant.proof.link)) look_up(now, grant.proof);
+    return tokens_.withdrawal(grant.proof);
   });
 }
 
@@ -109,6 +123,7 @@ Time Doorkeeper::poll(Time now) {
     next_look_ = now + kLookEvery;
     tokens_.keys(now);
     if (reviewed_ != tokens_.revision()) reviewed_.reset();
+    if (!unknown_.empty() && now >= next_look_up_) look_up_again(now);
   }
   const Time next = std::min(next_look_, sign_outs_.poll(now));
   if (!reviewed_) close_withdrawn(now);

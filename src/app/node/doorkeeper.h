@@ -13,7 +13,8 @@ namespace convoy::node {
 // and closes the connections whose key, link or sign-in has been withdrawn.
 //
 // Every token is judged at once, by what the edge knows. The edge holds all sign-outs. Used links
-// are too many for that, so it asks the store about a bare token while it already serves it.
+// are too many for that, so it asks the store about a bare token while it already serves it,
+// and asks again until it knows.
 class Doorkeeper final : public ViewerLinkHandler, public Actor {
  public:
   // Add it as an actor before the store's client.
@@ -34,6 +35,7 @@ class Doorkeeper final : public ViewerLinkHandler, public Actor {
  private:
   void exchange(const net::HttpRequest& request, const net::HttpReply& reply);
   void look_up(Time now, const Proof& proof);
+  void look_up_again(Time now);
   void close_withdrawn(Time now);
 
   auth::TokenKeyFile tokens_;
@@ -42,9 +44,11 @@ class Doorkeeper final : public ViewerLinkHandler, public Actor {
   SignOutFollower sign_outs_;
   // By link: what waits for the store's answer.
   std::map<std::uint64_t, std::vector<std::function<void()>>> looking_up_;
+  std::set<std::uint64_t> unknown_;  // The links of which the store could not say.
   std::set<std::uint64_t> exchanging_;
   std::optional<std::uint64_t> reviewed_;  // The tokens' revision that all connections satisfy.
   Time next_look_{};
+  Time next_look_up_{};
 };
 
 }  // namespace convoy::node

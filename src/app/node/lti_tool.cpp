@@ -7,8 +7,10 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string.hpp>
 
+#include "adapters/auth/claims.h"
 #include "adapters/auth/deep_linking.h"
 #include "adapters/auth/key_folder.h"
+#include "adapters/auth/sign_in.h"
 #include "adapters/auth/token_faults.h"
 #include "adapters/crypto/crypto.h"
 #include "app/node/numbers.h"
@@ -46,19 +48,35 @@ std::string find_cookie(std::string_view cookies, const std::string& name) {
   return {};
 }
 
-std::int64_t seconds_since_1970() {
-  return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+// It has the login's time, which the nonce, and so the platform's signature, then covers.
+std::string new_secret(const auth::TokenKeyFile& tokens) {
+  return tokens.seal(fmt::format("{}.{:.6f}", auth::random_secret(),
+                                 auth::seconds_since_1970(std::chrono::system_clock::now())));
 }
 
-// It ends in the login's time, which the nonce, and so the platform's signature, then covers.
-std::string new_secret() {
-  return fmt::format("{}.{}", auth::random_secret(), seconds_since_1970());
+std::string without_seal(const std::string& secret) {
+  return secret.substr(0, secret.find(auth::kSealMark));
+}
+
+std::optional<double> seconds_in(const std::string& secret) {
+  return parse_number<double>(without_seal(secret.substr(secret.find('.') + 1)));
 }
 
 // The platform's storage, unlike a cookie, keeps a secret for as long as it likes.
 bool is_too_old(const std::string& secret) {
-  const auto made = parse_number<std::int64_t>(secret.substr(secret.find('.') + 1));
-  return made && *made < seconds_since_1970() - auth::kTimeToReturn.count();
+  const auto made = seconds_in(secret);
+  return made &&
+         *made < auth::seconds_since_1970(std::chrono::system_clock::now() - auth::kTimeToReturn);
+}
+
+// A launch can be posted again, so its token is dated before the platform signed it. If no edge
+// vouches for the login's time, that is the earliest that the platform's clock allows.
+auth::WallTime login_time(const std::string& secret, const auth::TokenKeyFile& tokens) {
+  const auth::WallTime now = std::chrono::system_clock::now();
+  const auto made = seconds_in(secret);
+  if (!made || !crypto::equal_secrets(tokens.seal(without_seal(secret)), secret))
+    return now - 2 * auth::kTimeToReturn;
+  return std::min(now, auth::WallTime(std::chrono::round<std::chrono::microseconds>(*made * 1s)));
 }
 
 // Whoever sees a launch's messages cannot work back from this to the cookie, and so cannot replay.
@@ -195,7 +213,7 @@ net::HttpResponse LtiTool::log_in(net::HttpFields fields) const {
     return refuse(fault::kNotALaunch, "a login without login_hint or target_link_uri");
   }
   const std::string state = new_state(fields["lti_storage_target"]);
-  const std::string secret = new_secret();
+  const std::string secret = new_secret(tokens_);
   std::string url = fmt::format(
       "{}{}scope=openid&response_type=id_token&response_mode=form_post&prompt=none"
       "&client_id={}&redirect_uri={}&login_hint={}&state={}&nonce={}",
@@ -310,8 +328,11 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
       launch.student, std::vector<LectureId>(), {course}, launch.teaches, launch.teaches};
   const std::string title = launch.course_title.size() <= kLongestTitle ? launch.course_title : "";
   const auth::WallTime expiry = std::chrono::system_clock::now() + platform_.hours * 1h;
-  const std::string token =
-      tokens_.keys(net::EventLoop::now()).issue_viewer(grant, expiry, platform_.issuer, title);
+  const std::string token = tokens_.keys(net::EventLoop::now())
+                                .issue_viewer(grant, expiry, platform_.issuer, title,
+                                              login_time(returned.secret, tokens_));
+  const TokenVerdict standing = tokens_.judge_link(token);
+  if (const auto* found = std::get_if<TokenFault>(&standing)) return refuse_token(*found);
   std::string next = "../" + query_for(launch);
   if (launch.pick) {
     next = "../studio.html?pick=" +

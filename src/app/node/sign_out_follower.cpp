@@ -34,15 +34,19 @@ void SignOutFollower::learn(auth::SignOuts sign_outs) {
   on_news_();
 }
 
+void SignOutFollower::catch_up(Time now, std::function<void()> done) {
+  store::share_sign_outs(
+      now, store_, sign_outs_,
+      [this, done = std::move(done)](Time /*now*/, std::optional<auth::SignOuts> all) {
+        // Answers may overtake each other.
+        if (all) learn(merged(Fact{sign_outs_}, Fact{*std::move(all)}).entries);
+        done();
+      });
+}
+
 Time SignOutFollower::poll(Time now) {
   if (now < next_look_) return next_look_;
-  if (!std::exchange(asking_, true)) {
-    store::share_sign_outs(now, store_, sign_outs_,
-                           [this](Time /*now*/, std::optional<auth::SignOuts> all) {
-                             asking_ = false;
-                             if (all) learn(*std::move(all));
-                           });
-  }
+  if (!std::exchange(asking_, true)) catch_up(now, [this] { asking_ = false; });
   return next_look_ = now + 1s;
 }
 

@@ -12,6 +12,8 @@ class SignOutFollower final : public Actor {
   SignOutFollower(
       const Context& context, PositionStore& store, std::function<void()> on_news = [] {});
 
+  // Asks the store at once, and calls back when that has answered or failed.
+  void catch_up(Time now, std::function<void()> done);
   Time poll(Time now) override;
 
  private:

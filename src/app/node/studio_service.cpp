@@ -25,6 +25,7 @@ class StudioService final : public Service, LinkHandler {
             context.name, context.config,
             {.judge = std::bind_front(&StudioService::judge, this),
              .withdrawal = [this](const Grant& grant) { return tokens_.withdrawal(grant.proof); },
+             .hear_sign_outs = [this] { hear_sign_outs(); },
              .enforce = std::bind_front(tell_edges_of_closing, context.config)}),
         server_(context.addresses.listen, make_viewer_tls(context.config, context.addresses),
                 std::bind_front(&studio::Studio::serve, &studio_)) {
@@ -67,21 +68,40 @@ class StudioService final : public Service, LinkHandler {
 
   void on_close(Time, LinkId link) override { questions_.erase(link); }
 
-  // On a connection's thread. Unlike a viewer, a teacher can wait to hear whether a link is spent.
+  // On a connection's thread. It runs `question` on the loop, and waits for its answer.
+  template <typename Answer>
+  Answer ask_loop(const auto& question) {
+    const auto answer = std::make_shared<std::promise<Answer>>();
+    std::future<Answer> awaited = answer->get_future();
+    loop_.post([question, answer] { question(net::EventLoop::now(), answer); });
+    // Longer than the store takes to give up, so it ends only when the loop has stopped.
+    if (awaited.wait_for(5 * promise::kLongestSave) != std::future_status::ready)
+      throw std::runtime_error("the studio is stopping");
+    return awaited.get();
+  }
+
+  void hear_sign_outs() {
+    ask_loop<void>([this](Time now, const auto& answer) {
+      sign_outs_.catch_up(now, [answer] { answer->set_value(); });
+    });
+  }
+
+  // Unlike a viewer, a teacher can wait to hear whether a link is spent.
   TokenVerdict judge(std::string_view token) {
     TokenVerdict verdict = tokens_.judge_viewer(token);
     const auto* grant = std::get_if<Grant>(&verdict);
     if (grant == nullptr || !grant->teacher || grant->proof.link == 0) return verdict;
-    const auto answer = std::make_shared<std::promise<bool>>();
-    std::future<bool> used = answer->get_future();
-    loop_.post([this, answer, link = grant->proof.link] {
-      store::find_link(net::EventLoop::now(), store_, link,
-                       [answer](Time /*now*/, bool found) { answer->set_value(found); });
+    const std::uint64_t link = grant->proof.link;
+    const auto used = ask_loop<std::optional<bool>>([this, link](Time now, const auto& answer) {
+      store::find_link(now, store_, link, [answer](Time /*now*/, std::optional<bool> found) {
+        answer->set_value(found);
+      });
     });
-    // Longer than the store takes to give up, so it ends only when the loop has stopped.
-    if (used.wait_for(5 * promise::kLongestSave) != std::future_status::ready)
-      throw std::runtime_error("the studio is stopping");
-    return used.get() ? auth::fault::kUsedLink : verdict;
+    if (!used)
+      throw studio::Refusal(503, "unavailable", "the store cannot say whether this token is spent");
+    if (!*used) return verdict;
+    tokens_.note_used_link(link);
+    return auth::fault::kUsedLink;
   }
 
   net::EventLoop& loop_;

@@ -26,6 +26,9 @@ struct Call {
   const net::HttpRequest& request;
   Body& body;
   const Grant& grant;
+  // Throws a TokenFault if the grant has been withdrawn. Call it just before each change, as a
+  // request may have been open for any time.
+  std::function<void()> require_sign_in;
 
   // Empty if absent.
   std::string parameter(std::string_view name) const {
@@ -40,6 +43,7 @@ struct Call {
 
   // A request may wait for any time, as at a frozen studio. So it names what it means to change.
   void require_revision(std::uint64_t present) const {
+    require_sign_in();
     const std::string named = parameter("revision");
     if (named.empty()) throw Refusal(428, "invalid", "name the revision that this changes");
     if (named != std::to_string(present))

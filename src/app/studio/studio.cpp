@@ -34,6 +34,7 @@ Studio::Studio(const std::string& name, const Config& config, Cluster cluster)
     : cluster_(std::move(cluster)),
       storage_(library_of(config)),
       objects_(uploads::open_objects(config.library, *storage_)),
+      visits_(*objects_, config.platform.issuer, cluster_.withdrawal),
       archive_(*objects_, config.studio.summary_days),
       converter_(name, config.studio, *storage_, uploads_),
       copier_(*storage_, shelves_, config.studio.memory_mib),
@@ -64,7 +65,13 @@ net::HttpResponse Studio::answer(const net::HttpRequest& request, Body& body) tr
   if (grant == nullptr) return refuse_bearer(std::get<TokenFault>(verdict));
   if (!grant->teacher) return refuse({403, "not_teacher", "the token is not a teacher's"});
   tend_spare_file(storage_->local_folder());
-  return route({request, body, *grant});
+  const auto require_sign_in = [&] {
+    cluster_.hear_sign_outs();
+    if (const auto fault = cluster_.withdrawal(*grant)) throw TokenFault(*fault);
+  };
+  return route({request, body, *grant, require_sign_in});
+} catch (const TokenFault& fault) {
+  return refuse_token(fault);
 } catch (const Refusal& refusal) {
   return refuse(refusal);
 } catch (const media::Overtaken& error) {

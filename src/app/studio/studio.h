@@ -16,6 +16,8 @@ class Studio {
   struct Cluster {
     std::function<TokenVerdict(std::string_view token)> judge;
     Withdrawal withdrawal;
+    // Returns when `withdrawal` knows all that the store can tell.
+    std::function<void()> hear_sign_outs;
     LectureRoutes::Enforce enforce;
   };
 
@@ -40,7 +42,7 @@ class Studio {
   const std::shared_ptr<const media::Storage> storage_;
   const std::unique_ptr<const uploads::Objects> objects_;
   const uploads::Uploads uploads_{*objects_};
-  const Visits visits_{*objects_, cluster_.withdrawal};
+  const Visits visits_;
   Shelves shelves_{*storage_};
   const ViewingArchive archive_;
   const ViewingDesk desk_{*storage_, shelves_, archive_};

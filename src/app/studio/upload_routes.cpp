@@ -153,6 +153,7 @@ net::HttpResponse UploadRoutes::serve(const Call& call) {
   if (method == "GET" && request.query.contains("part")) return sum_of_part(call, *upload);
   if (method == "GET" || method == "HEAD") return status_of(*upload);
   if (method == "PATCH") return receive(call, *upload);
+  call.require_sign_in();
   if (method == "DELETE") {
     discard(upload->id, call.parameter("revision"));
   } else if (method == "POST") {
@@ -175,6 +176,7 @@ net::HttpResponse UploadRoutes::create(const Call& call) {
   const std::scoped_lock lock(creating_);
   require_room(upload);
   upload.order = next_order_in(upload.course, *shelves_.look(), uploads_.list());
+  call.require_sign_in();
   upload = uploads_.create(std::move(upload));
   net::HttpResponse response = json_response(describe(upload), 201);
   response.headers["Location"] = fmt::format("{}{}/{}", prefix_, kUploadsPath, upload.id);
@@ -221,6 +223,7 @@ net::HttpResponse UploadRoutes::receive(const Call& call, const Upload& upload) 
   for (std::string part; !(part = call.body.read(kPartBytes)).empty(); offset += part.size()) {
     require_fit(part.size());
     if (library_.bucket.empty()) require_disk_room(library_.folder);
+    call.require_sign_in();
     uploads_.append(upload.id, offset, part);
   }
   if (offset == upload.length) on_waiting_();

@@ -16,10 +16,11 @@ struct Visit {
   std::uint64_t key = 0;
   std::uint64_t issued_us = 0;
   std::uint64_t expiry_s = 0;
+  std::string issuer;
 
   bool operator==(const Visit&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Visit, title, key, issued_us, expiry_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Visit, title, key, issued_us, expiry_s, issuer)
 
 std::string key_of(const Grant& grant) {
   return fmt::format("{}{:016x}", kVisits, grant.proof.student);
@@ -39,7 +40,7 @@ std::map<std::string, Visit> unexpired(const std::optional<uploads::Objects::Obj
 
 void Visits::note(const Grant& grant, const std::string& course, const std::string& title) const
     try {
-  const Visit visit{title, grant.proof.key, grant.proof.issued_us, grant.proof.expiry_s};
+  const Visit visit{title, grant.proof.key, grant.proof.issued_us, grant.proof.expiry_s, issuer_};
   for (;;) {
     const auto object = objects_.get(key_of(grant));
     auto visits = unexpired(object);
@@ -57,7 +58,7 @@ std::map<std::string, std::string> Visits::courses_of(const Grant& grant) const 
   for (const auto& [course, visit] : unexpired(objects_.get(key_of(grant)))) {
     const Proof proof{
         .key = visit.key, .student = grant.proof.student, .issued_us = visit.issued_us};
-    if (!withdrawal_({.proof = proof})) titles[course] = visit.title;
+    if (visit.issuer == issuer_ && !withdrawal_({.proof = proof})) titles[course] = visit.title;
   }
   return titles;
 }

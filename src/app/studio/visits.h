@@ -9,8 +9,8 @@ namespace convoy::studio {
 // course, and a browser may keep two launches apart, so this is how one person proves to teach two.
 class Visits {
  public:
-  Visits(const uploads::Objects& objects, Withdrawal withdrawal)
-      : objects_(objects), withdrawal_(std::move(withdrawal)) {}
+  Visits(const uploads::Objects& objects, std::string issuer, Withdrawal withdrawal)
+      : objects_(objects), issuer_(std::move(issuer)), withdrawal_(std::move(withdrawal)) {}
 
   void note(const Grant& grant, const std::string& course, const std::string& title) const;
   // The title of each, by its code. The grant's own are among them.
@@ -19,6 +19,7 @@ class Visits {
 
  private:
   const uploads::Objects& objects_;
+  std::string issuer_;  // Under another, a teacher's id means somebody else.
   Withdrawal withdrawal_;
 };
 

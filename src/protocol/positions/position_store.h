@@ -26,6 +26,8 @@ class PositionStore {
     std::optional<Fact> fact;  // In place of `record`, if that is what the key holds.
     // With no quorum: one has just said that it serves, and it was the way there that stalled.
     bool held_up = false;
+    // With no quorum: a replica has answered with a fact, which may not be durable.
+    bool fact_seen = false;
 
     std::optional<Frame> place() const { return record ? record->place() : std::nullopt; }
   };

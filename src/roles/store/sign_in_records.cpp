@@ -14,34 +14,66 @@ using enum PositionStore::Urgency;
 PositionKey key_of_link(std::uint64_t link) { return {fmt::format("\037link {:016x}", link)}; }
 PositionKey key_of_sign_outs() { return {"\037sign-outs"}; }
 
-bool has_only(const std::optional<Fact>& fact, std::uint64_t attempt) {
-  return fact && fact->entries.size() == 1 && fact->entries.contains(attempt);
-}
+// A link's fact holds how far each attempt has come in a race (journal/one-time-links.md). Everyone
+// moves the leader on, and one that is two steps ahead of all others has won.
+struct Race {
+  // Where an attempt stands until it is in the fact. Up to 0.5.0 this was written, and never moved.
+  static constexpr std::uint64_t kStart = 1;
+
+  PositionStore& store;
+  PositionKey key;
+  std::uint64_t attempt = 0;
+  std::function<void(std::optional<bool>)> done;
+  int writes_left = 12;
+
+  // Two quorums share a replica. So of two facts whose writes found nothing new, one has all of the
+  // other, and only such a fact is acted on.
+  void write(Time now, const Fact& fact) {
+    if (writes_left-- == 0) return done(std::nullopt);
+    store.write(now, key, fact, [race = *this, fact](Time then, const Result& held) mutable {
+      if (!held.quorum || !held.fact) return race.done(std::nullopt);
+      *held.fact == fact ? race.judge(then, fact) : race.write(then, *held.fact);
+    });
+  }
+
+  void judge(Time now, Fact fact) {
+    auto& steps = fact.entries;
+    if (std::ranges::any_of(steps, [](const auto& one) { return one.second == kStart; }))
+      return done(steps.size() == 1 && steps.contains(attempt));
+    const auto leader = std::ranges::max_element(
+        steps, {}, [](const auto& one) { return std::pair(one.second, one.first); });
+    std::uint64_t second = kStart;
+    for (const auto& [other, step] : steps) {
+      if (other != leader->first) second = std::max(second, step);
+    }
+    if (leader->second >= second + 2) return done(leader->first == attempt);
+    ++leader->second;
+    write(now, fact);
+  }
+};
 
 }  // namespace
 
-// Two quorums share a replica, so of two attempts at least one sees the other.
 void use_link(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
               std::uint64_t attempt, std::function<void(std::optional<bool>)> done) {
-  const auto conclude = [attempt, done = std::move(done)](Time /*now*/, const Result& result) {
-    done(result.quorum ? std::optional(has_only(result.fact, attempt)) : std::nullopt);
-  };
   // A day more, for the edges' clocks.
-  const Fact use{{{attempt, 1}}, static_cast<Day>(expiry_s * 1s / 24h + 1)};
-  // The read keeps a late attempt from spoiling the first one's retry, and an outage from leaving
-  // a link half used.
+  const Fact entry{{{attempt, Race::kStart + 1}}, static_cast<Day>(expiry_s * 1s / 24h + 1)};
+  // The read keeps late attempts out of the fact, and an outage from leaving a link half used.
   store.submit(now, {key_of_link(link)},
-               [&store, link, use, conclude](Time then, const Result& held) {
-                 if (!held.quorum || held.fact) return conclude(then, held);
-                 store.write(then, key_of_link(link), use, conclude);
+               [race = Race{store, key_of_link(link), attempt, std::move(done)}, entry](
+                   Time then, const Result& held) mutable {
+                 if (!held.quorum) return race.done(std::nullopt);
+                 race.write(then, held.fact.value_or(entry));
                });
 }
 
+// One replica's word shows that a link has been opened. Only a quorum's shows that it has not.
 void find_link(Time now, PositionStore& store, std::uint64_t link,
-               std::function<void(Time, bool)> done) {
+               std::function<void(Time, std::optional<bool>)> done) {
   store.submit(now, {key_of_link(link), {}, kSoon},
                [done = std::move(done)](Time then, const Result& result) {
-                 done(then, result.fact.has_value());
+                 const bool used = result.fact || result.fact_seen;
+                 done(then, used || result.quorum ? std::optional(used) : std::nullopt);
                });
 }
 

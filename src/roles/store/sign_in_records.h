@@ -11,13 +11,14 @@ namespace convoy::store {
 // 1970.
 using SignOuts = std::map<std::uint64_t, std::uint64_t>;
 
-// True if `attempt`, a random number, is the only one for that link. It may be repeated.
-// Nothing without a quorum. The record is kept until the link expires.
+// True if `attempt`, a random number, wins that link, as exactly one does. It may be repeated.
+// Nothing if that is not yet decided, as without a quorum. The record is kept until the link
+// expires.
 void use_link(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
               std::uint64_t attempt, std::function<void(std::optional<bool>)> done);
-// False without a quorum.
+// Nothing if it cannot be known.
 void find_link(Time now, PositionStore& store, std::uint64_t link,
-               std::function<void(Time, bool used)> done);
+               std::function<void(Time, std::optional<bool> used)> done);
 
 // Gives the store those of `known` that it lacks, and returns all. Nothing without a quorum.
 void share_sign_outs(Time now, PositionStore& store, SignOuts known,
