@@ -57,6 +57,7 @@ const regex kBareOrder(
     R"((?:[^a-z].*|[\w-]*))\)?)");
 // This could as well be LaTeX that the list above lacks, as in \SI{3}{\radian}.
 const regex kStyleInSmallLetters(R"(r(?!default$)[a-z].*)");
+const regex kLatexCommand(R"(\\(?![Nnh]\{)[A-Za-z]++\{)");
 const regex kMarkupOrSign(
     R"((</?(?:b|i|u|c|v|lang|ruby|rt)(?:\.[\w.-]+)?>|<(?:v|lang)(?:\.[\w.-]+)? [^<>]+>)"
     R"(|<\d[\d:]+\.\d{3}>|&(?:#\d+|#[xX][0-9A-Fa-f]+);)|(&[A-Za-z0-9]+;)|(</?[BIU]>)|[<>&])");
@@ -91,12 +92,12 @@ bool has_sure_order(const std::string& line) {
       [](const auto& group) { return std::ranges::any_of(orders_in(group), is(kSureOrder)); });
 }
 
-std::string unless_styling(const boost::smatch& match, bool styled_file) {
+std::string unless_styling(const boost::smatch& match, bool styled_line) {
   if (!match[2].matched) return "";
   const std::vector<std::string> orders = orders_in(match);
   const bool styling = std::ranges::any_of(orders, is(kSureOrder)) ||
                        (!match[1].matched && std::ranges::all_of(orders, is(kBareOrder)) &&
-                        (styled_file || std::ranges::none_of(orders, is(kStyleInSmallLetters))));
+                        (styled_line || std::ranges::none_of(orders, is(kStyleInSmallLetters))));
   return match.str(styling ? 1 : 0);
 }
 
@@ -108,9 +109,10 @@ std::string escaped_unless_markup(const boost::smatch& match) {
   return found == "<" ? "&lt;" : found == ">" ? "&gt;" : "&amp;" + found.substr(1);
 }
 
-std::string as_cue_text(const std::string& line, bool styled_file) {
+std::string as_cue_text(const std::string& line) {
+  const bool styled_line = has_sure_order(line) && !boost::regex_search(line, kLatexCommand);
   const auto text_of = [&](const boost::smatch& match) {
-    return unless_styling(match, styled_file);
+    return unless_styling(match, styled_line);
   };
   return boost::regex_replace(boost::regex_replace(line, kFontOrGroup, text_of), kMarkupOrSign,
                               escaped_unless_markup);
@@ -127,7 +129,6 @@ struct Habits {
   bool double_spaced = false;  // No text is directly below its times.
   bool subrip = false;         // It has no remarks.
   bool subviewer = false;      // Its times have no arrow.
-  bool styled = false;         // It has an order that can only be styling.
 };
 
 Habits habits_of(const std::vector<std::string>& lines) {
@@ -137,7 +138,6 @@ Habits habits_of(const std::vector<std::string>& lines) {
   bool webvtt = false;
   for (std::size_t at = 0; at < lines.size(); ++at) {
     if (lines[at].empty()) continue;
-    habits.styled = habits.styled || has_sure_order(lines[at]);
     webvtt |= lines[at].starts_with("WEBVTT");
     if (boost::smatch parts; is_timing(lines[at], parts)) {
       habits.subviewer |= boost::regex_match(lines[at], kCommaTiming);
@@ -170,11 +170,12 @@ bool names_a_cue(const std::vector<std::string>& lines, std::size_t at, const Cu
          (cues.empty() || (!cues.back().text.empty() && (alone || next == at + 1)));
 }
 
-// It is times alone, with text below.
+// It is times with the formats' own arrow, or times alone with text below.
 bool may_open_a_cue(const std::vector<std::string>& lines, std::size_t at) {
   boost::smatch parts;
-  return is_timing(lines[at], parts) && !parts[9].matched && at + 1 < lines.size() &&
-         !lines[at + 1].empty();
+  return is_timing(lines[at], parts) &&
+         (boost::contains(lines[at], "-->") ||
+          (!parts[9].matched && at + 1 < lines.size() && !lines[at + 1].empty()));
 }
 
 Cues with_text_in_order(Cues cues) {
@@ -213,7 +214,7 @@ Cues made_strict(Cues cues) {
   for (Cue& cue : cues) {
     std::vector<std::string> lines;
     boost::split(lines, cue.text, boost::is_any_of("\r\n"));
-    for (std::string& line : lines) line = as_cue_text(boost::trim_copy(line), false);
+    for (std::string& line : lines) line = as_cue_text(boost::trim_copy(line));
     std::erase(lines, "");
     cue.text = boost::join(lines, "\n");
   }
@@ -250,8 +251,8 @@ Cues parse_captions(const std::string& text) {
     } else if (!words && is_timing(line, parts)) {
       in_remark = false;
       in_exact_cue = parts[4].matched;
-      cues.push_back({milliseconds(parts, 1, at), milliseconds(parts, 5, at),
-                      as_cue_text(parts[9], habits.styled)});
+      cues.push_back(
+          {milliseconds(parts, 1, at), milliseconds(parts, 5, at), as_cue_text(parts[9])});
       if (cues.back().end_ms < cues.back().begin_ms) fail(at, "the cue ends before it begins");
     } else if (in_remark || (opens_block && opens_remark(line, cues, habits))) {
       in_remark = true;
@@ -263,9 +264,9 @@ Cues parse_captions(const std::string& text) {
     } else if (words && !cues.back().text.empty() && may_open_a_cue(lines, at)) {
       fail(at,
            "this may be a cue's times or its words; write times as 00:01:02.000, or put a word "
-           "beside them");
+           "before them");
     } else if (!cues.empty() && !names_a_cue(lines, at, cues, habits)) {
-      std::string shown = as_cue_text(line, habits.styled);
+      std::string shown = as_cue_text(line);
       if (habits.subviewer) shown = boost::regex_replace(shown, kLineBreaks, "\n");
       boost::trim_if(shown, boost::is_any_of("\n"));
       if (!shown.empty()) cues.back().text += (cues.back().text.empty() ? "" : "\n") + shown;
@@ -336,8 +337,29 @@ Cues extract_captions(const Source& source, const Track& track, const fs::path& 
   return convert_captions(std::move(arguments), scratch, track.codec);
 }
 
+void check_caption_size(const Cues& cues) {
+  std::map<std::int64_t, std::int64_t> changes;  // In the bytes that show.
+  for (const Cue& cue : cues) {
+    changes[cue.begin_ms] += std::ssize(cue.text);
+    changes[cue.end_ms] -= std::ssize(cue.text);
+  }
+  std::size_t shown = 0;
+  std::size_t all = 0;
+  for (const auto& [ms, change] : changes) {
+    all += shown += change;
+    if (shown > kMaxShownBytes) {
+      throw std::runtime_error(
+          fmt::format("at {} it shows over {} KiB of text at once; check its cues' times",
+                      clock_text(static_cast<double>(ms) / 1000), kMaxShownBytes >> 10));
+    }
+  }
+  if (all > kMaxCaptionTextBytes)
+    throw std::runtime_error("too many of its cues overlap; check their times");
+}
+
 void check_captions(const Cues& cues, Frame frames, const std::string& language,
                     Warnings& warnings) {
+  check_caption_size(cues);
   const std::int64_t end_ms = std::int64_t{frames} * 1000 / kFramesPerSecond;
   const auto unseen = std::ranges::count_if(
       cues, [&](const Cue& cue) { return cue.begin_ms >= end_ms || cue.end_ms == cue.begin_ms; });
@@ -357,6 +379,23 @@ std::string to_webvtt(const Cues& cues) {
         fmt::format("\n{} --> {}\n{}\n", time_text(cue.begin_ms), time_text(cue.end_ms), cue.text);
   }
   return text;
+}
+
+Cues from_webvtt(const std::string& text) {
+  static const std::string time = R"((?:(\d{1,9}):)?(\d\d):(\d\d)\.(\d{3}))";
+  static const regex timing(time + R"(\s+-->\s+)" + time + R"((?:\s.*)?)");
+  std::vector<std::string> lines;
+  boost::split(lines, boost::erase_all_copy(text, "\r"), boost::is_any_of("\n"));
+  if (!boost::contains(lines.front(), "WEBVTT")) throw std::runtime_error("it is not WebVTT");
+  Cues cues;
+  for (std::size_t at = 1; at < lines.size(); ++at) {
+    boost::smatch parts;
+    if (!boost::regex_match(lines[at], parts, timing)) continue;
+    Cue& cue = cues.emplace_back(Cue{milliseconds(parts, 1, at), milliseconds(parts, 5, at)});
+    while (at + 1 < lines.size() && !lines[at + 1].empty())
+      cue.text += (cue.text.empty() ? "" : "\n") + lines[++at];
+  }
+  return cues;
 }
 
 std::string write_captions(const fs::path& folder, const std::string& webvtt) {

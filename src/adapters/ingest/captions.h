@@ -5,6 +5,11 @@
 namespace convoy::media {
 
 inline constexpr std::size_t kMaxCaptionBytes = 4 << 20;
+// Of the cues that show at one moment.
+inline constexpr std::size_t kMaxShownBytes = 16 << 10;
+// Of one track with each cue counted again whenever another comes or goes beside it, and of all
+// that a lecture stores.
+inline constexpr std::size_t kMaxCaptionTextBytes = 16 << 20;
 
 struct Cue {
   std::int64_t begin_ms = 0;
@@ -28,12 +33,16 @@ Cues convert_captions(Arguments arguments, const std::filesystem::path& scratch,
 Cues extract_captions(const Source& source, const Track& track,
                       const std::filesystem::path& scratch, Warnings& warnings);
 
-// Warns of cues that a lecture of this length never shows, and throws if it shows none.
+// Throws if they pass the limits above.
+void check_caption_size(const Cues& cues);
+// The same, and if a lecture of this length shows none of them. Warns of those that it never shows.
 void check_captions(const Cues& cues, Frame frames, const std::string& language,
                     Warnings& warnings);
 
 // Strict WebVTT, of which a browser shows every cue in full.
 std::string to_webvtt(const Cues& cues);
+// For what is stored. Like a browser it guesses nothing, and it may find no cue.
+Cues from_webvtt(const std::string& text);
 // Into a new file of the folder, whose name it returns.
 std::string write_captions(const std::filesystem::path& folder, const std::string& webvtt);
 

@@ -191,7 +191,8 @@ class Channels {
 
 // By the frame at which each line of the file begins.
 std::multimap<std::int64_t, std::string> scc_lines(const std::string& text) {
-  static const boost::regex form(R"((\d\d?):(\d\d):(\d\d)[:;.,](\d\d)((?:\s+[[:xdigit:]]{4})*+))");
+  static const boost::regex form(
+      R"((\d\d?):(\d\d):(\d\d)([:;.,])(\d\d)((?:\s+[[:xdigit:]]{4})*+))");
   std::multimap<std::int64_t, std::string> lines;
   std::istringstream stream(text);
   std::string line;
@@ -205,7 +206,9 @@ std::multimap<std::int64_t, std::string> scc_lines(const std::string& text) {
           number));
     }
     const auto part = [&](int at) { return std::stol(parts[at]); };
-    lines.emplace(((part(1) * 60 + part(2)) * 60 + part(3)) * 30 + part(4), parts[5]);
+    const std::int64_t count = ((part(1) * 60 + part(2)) * 60 + part(3)) * 30 + part(5);
+    // After a colon no numbers are dropped, so 30 frames of NTSC last 1.001 s.
+    lines.emplace(parts[4] == ":" ? (count * 1001 + 500) / 1000 : count, parts[6]);
   }
   return lines;
 }

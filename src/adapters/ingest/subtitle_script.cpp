@@ -20,10 +20,12 @@ constexpr const char* kHead =
 
 // The format has no escapes, so an order that does nothing parts a sign from what follows it.
 std::string script_text(const std::string& cue_text) {
-  static const boost::regex special(R"(<(/?)([biu])(?:\.[^<>]*)?>|<[^<>]*>|(&#?\w+;)|[\\{\n])");
+  static const boost::regex special(
+      R"(<(/?)([biu])(?:\.[^<>]*)?>|(&#?\w+;)|<(/?)rt(?:\.[^<>]*)?>|<[^<>]*>|[\\{\n])");
   return boost::regex_replace(cue_text, special, [](const boost::smatch& found) -> std::string {
     if (found[2].matched)
       return fmt::format("{{\\{}{:d}}}", found[2].str(), found[1].length() == 0);
+    if (found[4].matched) return found[4].length() == 0 ? "(" : ")";  // MP4 has no ruby.
     std::string text = found[3].matched ? referenced_text(found[3]) : "";
     if (text.empty() ||
         (static_cast<unsigned char>(text[0]) < ' ' && text != "\n" && text != "\t")) {
@@ -42,6 +44,7 @@ std::string time_text(std::int64_t ticks) {
 }  // namespace
 
 std::string to_subtitle_script(const Cues& cues) {
+  check_caption_size(cues);
   std::map<std::int64_t, std::vector<std::size_t>> turns;  // The cues that begin or end then.
   for (std::size_t cue = 0; cue < cues.size(); ++cue) {
     for (const std::int64_t ms : {cues[cue].begin_ms, cues[cue].end_ms}) {

@@ -77,11 +77,14 @@ std::string checked_course(std::string course) {
 }
 
 std::string checked_language(const std::string& tag) {
-  static const boost::regex form("[A-Za-z]{2,3}([-_][A-Za-z0-9]{2,8})*");
+  static const boost::regex form("[A-Za-z]{2,3}(([-_]u)?[-_][A-Za-z0-9]{2,8})*");
   UErrorCode status = U_ZERO_ERROR;
-  if (tag.size() <= kMaxLanguageBytes && boost::regex_match(tag, form)) {
+  const auto is_tag = [](const std::string& text) {
+    return text.size() <= kMaxLanguageBytes && boost::regex_match(text, form);
+  };
+  if (is_tag(tag)) {
     auto usual = icu::Locale::createCanonical(tag.c_str()).toLanguageTag<std::string>(status);
-    if (U_SUCCESS(status)) return usual;
+    if (U_SUCCESS(status) && is_tag(usual)) return usual;
   }
   throw std::runtime_error(
       fmt::format("a language is a tag such as en or pt-BR, not {:?}", valid_part(tag)));

@@ -17,7 +17,7 @@ void fit_captions_to_trim(Lecture& lecture, const Storage& storage, const Storag
     if (!lecture.trimmed()) continue;
     const bool is_new = std::filesystem::exists(draft.path() / whole);
     Cues cues =
-        parse_captions(is_new ? read_file(draft.path() / whole) : storage.read(lecture.id, whole));
+        from_webvtt(is_new ? read_file(draft.path() / whole) : storage.read(lecture.id, whole));
     std::erase_if(cues, [&](const Cue& cue) {
       return cue.begin_ms < kept.first * kFrameMs ||
              (kept.end < lecture.recording.frames && cue.end_ms > kept.end * kFrameMs);

@@ -157,9 +157,9 @@ class Reader {
                     .keeps_lines = attributes.contains("space")
                                        ? attributes.at("space") == "preserve"
                                        : parent.keeps_lines};
-    apply_styles(attributes, element.faces);
+    apply_styles(attributes, element);
     if (name == "tt") clock_ = Clock(attributes);
-    if (name == "style") styles_[value_of(attributes, "id")] = element.faces;
+    if (name == "style") styles_[value_of(attributes, "id")] = {element.faces, element.ruby};
     if (const std::string tag = value_of(attributes, "lang"); !tag.empty() && name != "span") {
       element.language = boost::to_lower_copy(tag.substr(0, tag.find('-')));
       if (name == "div") divisions_.insert(tag);
@@ -173,18 +173,20 @@ class Reader {
     }
     static const std::set<std::string> remarks{"head",  "metadata", "desc",
                                                "title", "image",    "audio"};
-    element.remark = parent.remark || remarks.contains(name);
+    element.remark = parent.remark || remarks.contains(name) || element.ruby == "delimiter";
     element.timed = read_times(attributes, parent, element) || parent.timed;
     if (element.block) paragraph_.move_to(cues, room_);
     // An empty paragraph still ends one that has no end.
     if (!element.remark && name == "p") paragraph_.add(element.span, "");
     if (!element.remark && boost::iequals(name, "br")) paragraph_.add(element.span, "\n");
+    mark_ruby(element, "");
     open_.push_back(element);
   }
 
   void close() {
     const Element element = open_.back();
     open_.pop_back();
+    mark_ruby(element, "/");
     if (element.block || open_.size() == 1) paragraph_.move_to(cues, room_);
     // With no end of its own, it lasts as long as what it holds.
     const double end = element.has_end ? element.span.end : element.filled_until;
@@ -239,20 +241,37 @@ class Reader {
     double filled_until = 0;  // The latest end among its children.
     Faces faces;
     std::string language;  // Of its paragraph.
+    std::string ruby;      // Its part in an annotation, which its children do not inherit.
     bool block = false;
     bool keeps_lines = false;
     bool remark = false;
   };
 
-  void apply_styles(const Attributes& attributes, Faces& faces) {
+  struct Style {
+    Faces faces;
+    std::string ruby;
+  };
+
+  void mark_ruby(const Element& element, std::string_view slash) {
+    if (element.remark || (element.ruby != "container" && element.ruby != "text")) return;
+    paragraph_.add(element.span,
+                   fmt::format("<{}{}>", slash, element.ruby == "text" ? "rt" : "ruby"));
+  }
+
+  void apply_styles(const Attributes& attributes, Element& element) {
+    Faces& faces = element.faces;
     std::vector<std::string> names;
     boost::split(names, value_of(attributes, "style"), boost::is_space());
     for (std::size_t at = 0; at < kFaces.size(); ++at) {
       for (const std::string& name : names) {
-        if (!name.empty() && styles_[name][at]) faces[at] = styles_[name][at];
+        if (!name.empty() && styles_[name].faces[at]) faces[at] = styles_[name].faces[at];
       }
       const std::string own = value_of(attributes, kFaces[at].attribute);
       if (!own.empty()) faces[at] = own == kFaces[at].value;
+    }
+    element.ruby = value_of(attributes, "ruby");
+    for (const std::string& name : names) {
+      if (element.ruby.empty() && !name.empty()) element.ruby = styles_[name].ruby;
     }
   }
 
@@ -273,13 +292,13 @@ class Reader {
   }
 
   Clock clock_;
-  std::map<std::string, Faces> styles_;
+  std::map<std::string, Style> styles_;
   std::set<std::string> divisions_;  // Their languages.
   std::set<std::string> languages_;  // Of the paragraphs.
   std::set<std::string> warnings_;
   Paragraph paragraph_;
   // Words that appear one by one are repeated in each later cue of their paragraph.
-  std::size_t room_ = 4 * kMaxCaptionBytes;
+  std::size_t room_ = kMaxCaptionTextBytes;
   std::vector<Element> open_{1};
 };
 

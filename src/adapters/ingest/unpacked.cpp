@@ -82,12 +82,11 @@ Cues kept_cues(const Storage& storage, const Lecture& lecture, const CaptionTrac
   constexpr std::int64_t kFrameMs = 1000 / kFramesPerSecond;
   const std::int64_t begin_ms = lecture.bounds().first * kFrameMs;
   const std::int64_t end_ms = lecture.bounds().end * kFrameMs;
-  const std::string text = storage.read(lecture.id, track.file);
-  // A trim may leave none.
-  Cues cues = text == to_webvtt({}) ? Cues() : parse_captions(text);
+  Cues cues = from_webvtt(storage.read(lecture.id, track.file));
+  // One that outlasts the recording would make the file as long as itself.
+  std::erase_if(cues, [&](const Cue& cue) { return cue.begin_ms >= end_ms; });
   for (Cue& cue : cues) {
-    // One that outlasts the recording would make the file as long as itself.
-    if (cue.begin_ms < end_ms) cue.end_ms = std::min(cue.end_ms, end_ms);
+    cue.end_ms = std::min(cue.end_ms, end_ms);
     cue.begin_ms -= begin_ms;
     cue.end_ms -= begin_ms;
   }

@@ -77,7 +77,7 @@ std::string terms_of(std::string_view passage, Terms& terms) {
 
 std::vector<std::string> passages_of(const std::string& webvtt, Frame frames) {
   std::vector<std::string> passages;
-  for (std::size_t at = 0; const media::Cue& cue : media::parse_captions(webvtt)) {
+  for (std::size_t at = 0; const media::Cue& cue : media::from_webvtt(webvtt)) {
     if (cue.begin_ms * kFramesPerSecond >= std::int64_t{frames} * 1000) break;
     const std::string line = encode(cue);
     if (!passages.empty()) passages.back() += line;

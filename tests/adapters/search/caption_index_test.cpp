@@ -48,6 +48,12 @@ class CaptionIndexTest : public media::ScratchTest {
       [this](LectureId, const std::string& file) { return read_file(scratch / file); }};
 };
 
+TEST_F(CaptionIndexTest, ATrackThatATrimHasEmptiedHidesNoOther) {
+  const auto both = lecture(1, {"vector"});
+  both->captions.push_back({"es", lecture(1, {})->captions.at(0).file});
+  EXPECT_THAT(seconds("vector", {both}), ElementsAre(0));
+}
+
 TEST_F(CaptionIndexTest, FindsWordsAsStudentsTypeThem) {
   const Lectures all{lecture(1, {"The <i>Eigenvalues</i>,", "ecuación", "don’t", "矩阵的特征值",
                                  "electromagnetically", "theory &amp; NEAR"})};
