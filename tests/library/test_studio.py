@@ -16,7 +16,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
-from store import Cluster, Store, free_ports, wait_until
+from store import Cluster, Meddler, Store, free_ports, wait_until
 
 CONVOY, WEED = map(os.path.abspath, sys.argv[1:3])
 PART = {"Content-Type": "application/offset+octet-stream"}
@@ -457,6 +457,42 @@ class InABucket(InAFolder):
             (disk / "more").write_bytes(bytes(30 << 20))
         self.assertEqual(len(self.overview(token=self.token("cy", self.course, "--teacher"))["removed"]), 1)
         self.assertEqual(self.edit(lecture, {"removed": False}).json["code"], "no_room")
+
+    def meddle(self, fault):
+        """Restarts the studio behind a Meddler."""
+        way = Meddler(self.store.port, fault)
+        self.addCleanup(way.server_close)
+        self.addCleanup(way.shutdown)
+        with mock.patch.dict(os.environ, CONVOY_LIBRARY_BUCKET=f"http://127.0.0.1:{way.port}/lectures"):
+            self.restart()
+        return way
+
+    def test_an_upload_is_not_denied_while_reads_lag(self):
+        upload, misses = self.create(4).getheader("Location"), [(404, b"<Error><Code>NoSuchKey</Code></Error>")] * 3
+        self.meddle(lambda request: None).fault = lambda request: misses.pop() if misses and request.line == f"GET {upload[4:]}" else None
+        self.assertEqual((self.send(upload, 0, b"ab").status, misses), (204, []))
+
+    def test_a_studio_finishes_a_deletion_that_broke_off(self):
+        outcome = self.outcome(self.upload(self.video))
+        way = self.meddle(lambda request: 403 if request.line.startswith("DELETE lectures/") else None)
+        self.cluster.run("lectures", "remove", outcome["lecture"], via=way)
+        places = f"lectures/{outcome['lecture']}/", f"originals/{outcome['id']}", "deletions/"
+        self.assertTrue(self.store.keys(places[0]))
+        self.restart()
+        wait_until("nothing is left", lambda: not any(map(self.store.keys, places)))
+
+    def test_a_claim_that_cannot_be_read_does_not_show_that_an_upload_was_published(self):
+        claims = []
+
+        def fault(request):
+            if request.line.startswith("PUT lectures/") and not claims:
+                claims.append(f"GET ids/{request.line.split('/')[1]}")
+                return 403
+            return 500 if request.line in claims else None
+
+        self.meddle(fault)
+        lecture = self.outcome(self.upload(self.video))["lecture"]
+        self.assertEqual([each["id"] for each in self.overview()["lectures"]], [lecture])
 
     def test_a_copy_from_a_folder_brings_the_original_and_a_removal_deletes_it(self):
         folder = self.folder / "earlier"

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <fstream>
+#include <thread>
 
 #include "adapters/media/turn.h"
 
@@ -12,6 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kPatience = 10s;
+constexpr auto kLongestLag = 5s;
+constexpr auto kRereadEvery = 100ms;
 
 // An object's tag is its content.
 class FolderObjects final : public Objects {
@@ -28,7 +31,11 @@ class FolderObjects final : public Objects {
     std::map<std::string, std::string> tags;
     if (!fs::exists(root_ / folder)) return tags;
     for (const auto& file : fs::directory_iterator(root_ / folder)) {
-      if (const auto bytes = content_of(file)) tags[file.path().filename()] = *bytes;
+      try {
+        if (const auto bytes = content_of(file)) tags[file.path().filename()] = *bytes;
+      } catch (const std::system_error&) {
+        tags[file.path().filename()] = "";
+      }
     }
     return tags;
   }
@@ -83,7 +90,14 @@ class BucketObjects final : public Objects {
  public:
   explicit BucketObjects(const s3::Settings& settings) : client_(settings, kPatience) {}
 
-  std::optional<Object> get(const std::string& key) const override { return client_.get(key); }
+  std::optional<Object> get(const std::string& key) const override {
+    std::optional<Object> object;
+    outwait_lag(key, [&] {
+      object = client_.get(key);
+      return object || !client_.list(key).contains(key);
+    });
+    return object;
+  }
 
   std::map<std::string, std::string> list(const std::string& folder) const override {
     std::map<std::string, std::string> tags;
@@ -113,6 +127,13 @@ class BucketObjects final : public Objects {
 };
 
 }  // namespace
+
+void outwait_lag(const std::string& key, const std::function<bool()>& caught_up) {
+  for (auto left = kLongestLag / kRereadEvery; !caught_up(); --left) {
+    if (left == 0) throw s3::Unavailable("the store has " + key + ", but does not give it");
+    std::this_thread::sleep_for(kRereadEvery);
+  }
+}
 
 std::unique_ptr<const Objects> open_objects(const Config::Library& settings,
                                             const media::Storage& storage) {

@@ -6,6 +6,11 @@
 
 namespace convoy::uploads {
 
+inline constexpr const char* kRecords = "uploads/";
+inline constexpr const char* kOriginals = "originals/";
+inline constexpr const char* kDeletions = "deletions/";
+inline constexpr const char* kWaits = "waits/";
+
 // What studios keep in the library beside its lectures, by keys such as "uploads/ID". Any number of
 // threads and processes may use it. Every method blocks, and throws on failure.
 class Objects {
@@ -14,8 +19,10 @@ class Objects {
 
   virtual ~Objects() = default;
 
+  // Nothing only if it is not listed either.
   virtual std::optional<Object> get(const std::string& key) const = 0;
-  // The tag of each object, by its name in `folder`, which ends in "/".
+  // The tag of each object, by its name in `folder`, which ends in "/". It is empty for one that
+  // cannot be read.
   virtual std::map<std::string, std::string> list(const std::string& folder) const = 0;
   // The same names, in order. It reads no object.
   virtual std::vector<std::string> names(const std::string& folder) const = 0;
@@ -26,6 +33,9 @@ class Objects {
   virtual void remove(const std::string& key) const = 0;
   virtual void remove_all(const std::string& folder) const = 0;
 };
+
+// For a store whose reads may lag. Asks for some seconds, and then throws.
+void outwait_lag(const std::string& key, const std::function<bool()>& caught_up);
 
 // Of the library that `storage` was opened from, which must outlive it.
 std::unique_ptr<const Objects> open_objects(const Config::Library& settings,

@@ -40,7 +40,6 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kIdLetters = 32;
-const std::string kRecords = "uploads/";
 
 bool is_id(const std::string& text) {
   return text.size() == kIdLetters &&
@@ -70,6 +69,7 @@ Upload Uploads::create(Upload upload) const {
   upload.id = fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
   upload.created = upload.changed = std::time(nullptr);
   objects_.put_if(kRecords + upload.id, encode(upload), std::nullopt);
+  outwait_lag(kRecords + upload.id, [&] { return find(upload.id).has_value(); });
   return upload;
 }
 
@@ -85,12 +85,15 @@ std::vector<Upload> Uploads::list() const {
   for (const auto& [id, tag] : tags) {
     Known& known = listed_[id];
     if (known.tag != tag) {
-      const auto object = objects_.get(kRecords + id);
-      if (!object) continue;
-      known = {.tag = object->tag};
       try {
+        const auto object = objects_.get(kRecords + id);
+        if (!object) continue;
+        known = {.tag = object->tag};
         known.upload = json::parse(object->bytes).get<Upload>();
-      } catch (const json::exception& error) {
+      } catch (const s3::Unavailable&) {
+        throw;
+      } catch (const std::exception& error) {
+        if (tag.empty()) known = {.tag = tag};
         spdlog::error("the record of upload {} is damaged: {}", id, error.what());
       }
     }
@@ -114,6 +117,9 @@ std::optional<Upload> Uploads::change(const std::string& id, const Edit& edit) c
 // The first part that is written at an offset stays. It may be that of a connection which broke, or
 // of a studio which died before it had moved the offset.
 void Uploads::append(const std::string& id, std::uint64_t offset, std::string_view bytes) const {
+  // The bytes may have taken long to come.
+  if (const auto upload = find(id); !upload || upload->state == State::kDiscarded)
+    throw WrongOffset();
   while (!bytes.empty()) {
     const std::string key = part_key(id, offset);
     std::optional<Objects::Object> earlier;
@@ -128,7 +134,6 @@ void Uploads::append(const std::string& id, std::uint64_t offset, std::string_vi
       if (latest.offset == latest.length) latest.state = State::kWaiting;
       return true;
     });
-    if (!earlier && upload && upload->state == State::kDiscarded) objects_.remove(key);
     offset += stored.size();
     if (!upload || upload->offset < offset || !bytes.starts_with(stored)) throw WrongOffset();
     bytes.remove_prefix(stored.size());

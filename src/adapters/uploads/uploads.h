@@ -6,8 +6,6 @@
 
 namespace convoy::uploads {
 
-inline constexpr const char* kOriginals = "originals/";
-
 // A teacher's recording on its way to being a lecture.
 struct Upload {
   enum class State : std::uint8_t { kReceiving, kWaiting, kConverting, kDone, kFailed, kDiscarded };
@@ -55,7 +53,7 @@ class Uploads {
 
   explicit Uploads(const Objects& objects) : objects_(objects) {}
 
-  // Gives it an id.
+  // Gives it an id, and returns once reads find it.
   Upload create(Upload upload) const;
   std::optional<Upload> find(const std::string& id) const;
   // The oldest first.
@@ -77,7 +75,7 @@ class Uploads {
 
  private:
   struct Known {
-    std::string tag;
+    std::optional<std::string> tag;
     std::optional<Upload> upload;  // Nothing if it is damaged.
   };
 

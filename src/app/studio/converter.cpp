@@ -5,6 +5,7 @@
 #include <random>
 #include <utility>
 
+#include "adapters/uploads/deletions.h"
 #include "app/studio/findings.h"
 #include "app/studio/rest.h"
 #include "app/studio/workshop.h"
@@ -21,12 +22,14 @@ constexpr std::uint32_t kMostFailures = 3;
 }  // namespace
 
 Converter::Converter(const std::string& studio, const Config::Studio& settings,
-                     const media::Storage& storage, const uploads::Uploads& uploads)
+                     const media::Storage& storage, const uploads::Uploads& uploads,
+                     Shelves& shelves)
     : studio_(studio + "/"),
       run_(fmt::format("{}{:08x}/", studio_, std::random_device()())),
       memory_mib_(settings.memory_mib),
       storage_(storage),
-      uploads_(uploads) {
+      uploads_(uploads),
+      shelves_(shelves) {
   while (workers_.size() < settings.conversions)
     workers_.emplace_back(std::bind_front(&Converter::work, this));
 }
@@ -119,9 +122,11 @@ bool Converter::attempt(const Upload& upload, const std::stop_token& stop) {
     }
   });
   std::optional<std::string> problem;
+  LectureId made = 0;
   ++converting_;
   try {
-    if (!is_published(upload.lecture)) convert(upload, ended.get_token(), progress);
+    made = lecture_made_of(upload);
+    if (made == 0) convert(upload, ended.get_token(), progress);
   } catch (const Unconvertible& error) {
     problem = error.what();
   } catch (const std::exception& error) {
@@ -133,6 +138,7 @@ bool Converter::attempt(const Upload& upload, const std::stop_token& stop) {
     change_own(upload, [&](Upload& own) {
       own.state = problem ? State::kWaiting : State::kDone;
       own.problem.clear();
+      if (made != 0) own.lecture = made;
     });
     return true;
   }
@@ -178,10 +184,16 @@ void Converter::convert(const Upload& upload, const std::stop_token& stop,
   spdlog::info("upload {} is now lecture {}", upload.id, id);
 }
 
+// A restored record may be older than its lecture.
+LectureId Converter::lecture_made_of(const Upload& upload) const {
+  return is_published(upload.lecture) ? upload.lecture
+                                      : uploads::lecture_of(upload.id, *shelves_.look());
+}
+
 bool Converter::is_published(LectureId id) const try {
   return id != 0 && storage_.describe(id).id == id;
 } catch (const media::NoSuchLecture&) {
-  return storage_.removal_of(id).has_value();
+  return uploads::was_removed(storage_, id);
 }
 
 }  // namespace convoy::studio

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "adapters/uploads/uploads.h"
+#include "app/studio/shelves.h"
 
 namespace convoy::studio {
 
@@ -13,7 +14,7 @@ namespace convoy::studio {
 class Converter {
  public:
   Converter(const std::string& studio, const Config::Studio& settings,
-            const media::Storage& storage, const uploads::Uploads& uploads);
+            const media::Storage& storage, const uploads::Uploads& uploads, Shelves& shelves);
 
   // An upload may have become whole.
   void wake();
@@ -35,6 +36,8 @@ class Converter {
   // False after a failure that may be this machine's.
   bool attempt(const Upload& upload, const std::stop_token& stop);
   void convert(const Upload& upload, const std::stop_token& stop, std::atomic<double>& progress);
+  // 0 if it has not become one.
+  LectureId lecture_made_of(const Upload& upload) const;
   bool is_published(LectureId id) const;
   // False, and no change, if the claim has been lost.
   bool change_own(const Upload& claimed, const std::function<void(Upload&)>& edit) const;
@@ -44,6 +47,7 @@ class Converter {
   const std::uint32_t memory_mib_;
   const media::Storage& storage_;
   const uploads::Uploads& uploads_;
+  Shelves& shelves_;
   std::mutex claiming_;
   std::map<std::string, Seen> seen_;
   std::uint64_t claims_ = 0;

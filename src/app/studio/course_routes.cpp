@@ -52,8 +52,7 @@ json CourseRoutes::overview(const Call& call, const std::string& course) const {
                            [](const json& one) { return one.at("order").get<double>(); });
   std::vector<json> removed;
   for (const auto& [id, lecture] : catalogue->binned) {
-    if (lecture->owning_course() == course &&
-        std::time(nullptr) < lecture->binned + kSecondsToUndo) {
+    if (lecture->owning_course() == course && lecture->binned != kBeyondUndo) {
       removed.push_back(describe_to_teacher(*lecture, course));
     }
   }

@@ -109,7 +109,7 @@ LectureEdit LectureEdit::read(const json& fields) {
 
 void LectureEdit::apply(Lecture& lecture, const std::string& course, std::int64_t now) const {
   const std::int64_t binned = lecture.binned;
-  if (removed && now < binned + kSecondsToUndo) lecture.binned = 0;
+  if (removed && binned != kBeyondUndo) lecture.binned = 0;
   require_listed(lecture, course);
   if (title || chapters || downloads || trim || removed) require_owned(lecture, course);
   if (chapters && !chapters->empty() && chapters->back().frame >= lecture.recording.frames) {

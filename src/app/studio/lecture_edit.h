@@ -9,6 +9,8 @@
 namespace convoy::studio {
 
 inline constexpr std::int64_t kSecondsToUndo = std::chrono::seconds(std::chrono::weeks(1)).count();
+// In place of the time of a removal, once the sweep has found its week to be over.
+inline constexpr std::int64_t kBeyondUndo = 1;
 
 // "now", "never", or a time with its zone.
 std::int64_t read_release(const std::string& text);

@@ -6,7 +6,6 @@
 #include "app/site/token_refusal.h"
 #include "app/studio/disk_room.h"
 #include "app/studio/rest.h"
-#include "app/studio/sweep.h"
 
 namespace convoy::studio {
 namespace {
@@ -36,7 +35,7 @@ Studio::Studio(const std::string& name, const Config& config, Cluster cluster)
       objects_(uploads::open_objects(config.library, *storage_)),
       visits_(*objects_, config.platform.issuer, cluster_.withdrawal),
       archive_(*objects_, config.studio.summary_days),
-      converter_(name, config.studio, *storage_, uploads_),
+      converter_(name, config.studio, *storage_, uploads_, shelves_),
       copier_(*storage_, shelves_, config.studio.memory_mib),
       upload_routes_(config, uploads_, shelves_, [this] { converter_.wake(); }),
       lecture_routes_(*storage_, archive_, config.studio.memory_mib, cluster_.enforce),
@@ -108,10 +107,9 @@ void Studio::keep_sweeping(const std::stop_token& stop) {
   do {
     std::optional<std::string> trouble;
     try {
-      const auto catalogue = shelves_.look();
+      shelves_.look();
       tend_spare_file(storage_->local_folder());
-      sweep_lectures(*storage_, *catalogue, uploads_, std::time(nullptr));
-      sweep_uploads(*storage_, uploads_, std::time(nullptr));
+      sweep_.run();
       if (sweeps++ % (1h / kSweepEvery) == 0) visits_.forget_expired();
       waiting_ = std::ranges::count(uploads_.list(), uploads::Upload::State::kWaiting,
                                     &uploads::Upload::state);

@@ -4,6 +4,7 @@
 #include "app/studio/copier.h"
 #include "app/studio/course_routes.h"
 #include "app/studio/lecture_routes.h"
+#include "app/studio/sweep.h"
 #include "app/studio/upload_routes.h"
 #include "app/studio/viewing_desk.h"
 
@@ -51,6 +52,7 @@ class Studio {
   UploadRoutes upload_routes_;
   LectureRoutes lecture_routes_;
   const CourseRoutes course_routes_{*storage_, shelves_, uploads_, visits_};
+  Sweep sweep_{*storage_, *objects_, uploads_, [this] { return shelves_.look(); }};
   mutable std::mutex mutex_;
   std::optional<std::string> trouble_ = "reading the library";
   std::atomic<std::uint64_t> waiting_ = 0;

@@ -7,58 +7,103 @@
 namespace convoy::studio {
 namespace {
 
-using State = uploads::Upload::State;
+using uploads::Upload;
+using State = Upload::State;
 
-// So long ago that no studio's clock allows an undo.
-constexpr std::int64_t kBeyondUndo = 1;
-
-bool lacks(const media::Storage& storage, LectureId id) try {
-  storage.describe(id);
-  return false;
-} catch (const media::NoSuchLecture&) {
-  return true;
+void try_to_delete(const std::string& thing, const std::function<void()>& work) try {
+  work();
+} catch (const std::exception& error) {
+  spdlog::error("cannot delete {}: {}", thing, error.what());
 }
 
 }  // namespace
 
-void sweep_uploads(const media::Storage& storage, const uploads::Uploads& uploads,
-                   std::int64_t now) {
-  const auto expire = [&](uploads::Upload& upload) {
-    const bool old = (upload.state == State::kReceiving || upload.state == State::kDone) &&
-                     now > upload.changed + kSecondsToUndo;
-    if (old) upload.state = State::kDiscarded;
-    return old;
-  };
-  for (uploads::Upload& listed : uploads.list()) {
-    const auto upload = expire(listed) ? uploads.change(listed.id, expire) : listed;
-    if (!upload || upload->state != State::kDiscarded) continue;
-    // One that failed as it was published may be a lecture all the same. That a read does not find
-    // it proves something only long after.
-    const bool in_doubt = upload->lecture != 0 && !upload->problem.empty();
-    if (in_doubt && now <= upload->changed + kSecondsToUndo) continue;
-    if (upload->lecture == 0 || (in_doubt && lacks(storage, upload->lecture)))
-      uploads.delete_original(upload->id);
-    uploads.delete_record(upload->id);
+Sweep::Sweep(const media::Storage& storage, const uploads::Objects& objects,
+             const uploads::Uploads& uploads, const uploads::Look& look,
+             std::function<uploads::Clocks()> clocks)
+    : storage_(storage),
+      uploads_(uploads),
+      look_(look),
+      deletions_(storage, objects, look),
+      waits_(objects, "lectures", kSecondsToUndo * 1s, std::move(clocks)) {}
+
+void Sweep::run() {
+  const auto catalogue = look_();
+  Plans plans;
+  plan_lectures(*catalogue, plans);
+  plan_uploads(plans);
+  // A restore loses every undo since its backup, so each week then begins again.
+  const std::string generation = fmt::format(" in {}", catalogue->editions->generation);
+  uploads::Waits::Things waiting;
+  for (const auto& [thing, plan] : plans) waiting.insert(thing + generation);
+  const uploads::Waits::Things over = waits_.over(waiting);
+  for (const auto& [thing, plan] : plans) {
+    if (over.contains(thing + generation)) try_to_delete(thing, plan);
   }
 }
 
-void sweep_lectures(const media::Storage& storage, const media::Catalogue& catalogue,
-                    const uploads::Uploads& uploads, std::int64_t now) {
-  const auto is_due = [&](const media::Lecture& lecture) {
-    return lecture.binned != 0 && now > lecture.binned + kSecondsToUndo;
-  };
-  for (const auto& [id, listed] : catalogue.binned) {
-    if (!is_due(*listed)) continue;
-    // A read may be from before an undo. A conditional write cannot be.
-    const auto lecture =
-        storage.change(id, media::Storage::Draft(storage), [&](media::Lecture& latest) {
-          if (is_due(latest)) latest.binned = kBeyondUndo;
-        });
-    if (!is_due(lecture)) continue;
-    if (!lecture.original.empty()) uploads.delete_original(lecture.original);
-    storage.remove(id);
-    spdlog::info("deleted lecture {}, which a teacher removed over a week ago", id);
+void Sweep::plan_lectures(const media::Catalogue& catalogue, Plans& plans) const {
+  for (const LectureId id : deletions_.unfinished()) {
+    const std::string thing = fmt::format("the rest of lecture {}", id);
+    if (catalogue.lectures.contains(id)) {
+      plans[thing] = [this, id] { deletions_.abandon(id); };
+    } else {
+      try_to_delete(thing, [&] { deletions_.finish(id); });
+    }
   }
+  for (const auto& [id, lecture] : catalogue.binned) {
+    const std::string thing = fmt::format("lecture {} of {}", id, lecture->binned);
+    const auto plan = [this, listed = lecture] { delete_lecture(*listed); };
+    if (lecture->binned == kBeyondUndo) {
+      try_to_delete(thing, plan);
+    } else {
+      plans[thing] = plan;
+    }
+  }
+}
+
+void Sweep::delete_lecture(const media::Lecture& listed) const {
+  // A read may be from before an undo. A conditional write cannot be.
+  const auto lecture =
+      storage_.change(listed.id, media::Storage::Draft(storage_), [&](media::Lecture& latest) {
+        if (latest.binned == listed.binned) latest.binned = kBeyondUndo;
+      });
+  if (lecture.binned != kBeyondUndo) return;
+  deletions_.begin(listed.id);
+  deletions_.finish(listed.id);
+  spdlog::info("deleted lecture {}, which a teacher removed over a week ago", listed.id);
+}
+
+void Sweep::plan_uploads(Plans& plans) {
+  const std::set<std::string> emptied = std::exchange(emptied_, {});
+  for (const Upload& upload : uploads_.list()) {
+    const State state = upload.state;
+    if (state != State::kReceiving && state != State::kDone && state != State::kDiscarded) continue;
+    const std::string thing =
+        fmt::format("upload {}, {} at {}", upload.id, name_of(state), upload.offset);
+    // Its record stays, as a request that was held up may still add a part. One that has an id may
+    // be a lecture that no read shows yet.
+    if (state == State::kDiscarded && upload.lecture == 0) {
+      try_to_delete(thing, [&] {
+        if (emptied.contains(upload.id) || deletions_.release_original(upload.id))
+          emptied_.insert(upload.id);
+      });
+    }
+    plans[thing] = [this, upload] { expire(upload); };
+  }
+}
+
+void Sweep::expire(const Upload& listed) const {
+  if (listed.state == State::kReceiving) {
+    uploads_.change(listed.id, [&](Upload& latest) {
+      const bool untouched = latest.state == listed.state && latest.offset == listed.offset;
+      if (untouched) latest.state = State::kDiscarded;
+      return untouched;
+    });
+    return;
+  }
+  const bool published = listed.lecture != 0 && listed.problem.empty();
+  if (published || deletions_.release_original(listed.id)) uploads_.delete_record(listed.id);
 }
 
 }  // namespace convoy::studio

@@ -1,20 +1,39 @@
 #pragma once
 
-#include "adapters/media/catalogue.h"
-#include "adapters/uploads/uploads.h"
-
-// What is deleted in time. `now` is in seconds since 1970. Any number of studios may sweep at once,
-// and the next sweep finishes one that broke off.
+#include "adapters/uploads/deletions.h"
+#include "adapters/uploads/waits.h"
 
 namespace convoy::studio {
 
-// Uploads that were discarded, or left unfinished for a week, and the records of old lectures'. An
-// original that is whole goes only on a teacher's word, and never while it has a lecture.
-void sweep_uploads(const media::Storage& storage, const uploads::Uploads& uploads,
-                   std::int64_t now);
+// Deletes lectures that a teacher removed a week ago, uploads that were discarded or left
+// unfinished for a week, and the records of old lectures' uploads. An original that is whole goes
+// only on a teacher's word, and never while it has a lecture.
+//
+// Any number of studios may sweep at once, and the next sweep finishes one that broke off.
+class Sweep {
+ public:
+  Sweep(const media::Storage& storage, const uploads::Objects& objects,
+        const uploads::Uploads& uploads, const uploads::Look& look,
+        std::function<uploads::Clocks()> clocks = uploads::Clocks::read);
 
-// Lectures whose removal can no longer be undone, with their originals.
-void sweep_lectures(const media::Storage& storage, const media::Catalogue& catalogue,
-                    const uploads::Uploads& uploads, std::int64_t now);
+  // Blocks. It throws if the library cannot be listed, and logs a failure to delete one thing.
+  void run();
+
+ private:
+  // What to do about each thing, once it has stayed as it is for a week.
+  using Plans = std::map<std::string, std::function<void()>>;
+
+  void plan_lectures(const media::Catalogue& catalogue, Plans& plans) const;
+  void plan_uploads(Plans& plans);
+  void delete_lecture(const media::Lecture& listed) const;
+  void expire(const uploads::Upload& listed) const;
+
+  const media::Storage& storage_;
+  const uploads::Uploads& uploads_;
+  const uploads::Look look_;
+  const uploads::Deletions deletions_;
+  uploads::Waits waits_;
+  std::set<std::string> emptied_;  // Discarded uploads whose parts this has deleted.
+};
 
 }  // namespace convoy::studio

@@ -64,8 +64,13 @@ std::map<std::string, std::string> Visits::courses_of(const Grant& grant) const 
 }
 
 void Visits::forget_expired() const {
-  for (const auto& [name, tag] : objects_.list(kVisits)) {
-    if (unexpired(objects_.get(kVisits + name)).empty()) objects_.remove(kVisits + name);
+  for (const std::string& name : objects_.names(kVisits)) {
+    try {
+      const auto object = objects_.get(kVisits + name);
+      if (object && unexpired(object).empty()) objects_.remove(kVisits + name);
+    } catch (const std::system_error& error) {
+      spdlog::warn("{}", error.what());
+    }
   }
 }
 

@@ -1,49 +1,15 @@
-// What happens between the steps of an upload, and a week later. tests/library has real studios.
+// What happens between the steps of an upload. tests/library has real studios.
 
 #include <gmock/gmock.h>
 
-#include "adapters/media/scratch.h"
 #include "adapters/media/syncs.h"
-#include "app/studio/call.h"
 #include "app/studio/converter.h"
-#include "app/studio/lecture_edit.h"
-#include "app/studio/sweep.h"
+#include "app/studio/uploads_fixture.h"
 
 namespace convoy::studio {
 namespace {
 
-namespace fs = std::filesystem;
 using testing::ElementsAre;
-using uploads::Upload;
-using State = Upload::State;
-
-class UploadsTest : public media::ScratchTest {
- protected:
-  UploadsTest() { folder.create(); }
-
-  std::string begin(std::uint64_t length) const { return uploads.create({.length = length}).id; }
-
-  std::string stored(State state, LectureId lecture = 0) const {
-    std::string id = begin(2);
-    uploads.append(id, 0, "a");
-    uploads.change(id, [&](Upload& upload) {
-      upload.state = state;
-      upload.lecture = lecture;
-      return true;
-    });
-    return id;
-  }
-
-  std::string original(const std::string& id) const {
-    fs::remove(scratch / "copy");
-    uploads.copy_original(id, scratch / "copy");
-    return read_file(scratch / "copy");
-  }
-
-  const std::unique_ptr<const uploads::Objects> objects = uploads::open_objects({}, folder);
-  const uploads::Uploads uploads{*objects};
-  const std::int64_t now = std::time(nullptr);
-};
 
 TEST_F(UploadsTest, APartIsOnTheDiskBeforeItsRecordAndBothBeforeTheAnswer) {
   const std::string id = begin(3);
@@ -109,7 +75,7 @@ TEST_F(UploadsTest, OneThatWasPublishedBeforeItsStudioDiedIsNotConvertedAgain) {
   const LectureId removed = publish(1);
   folder.remove(removed);
   const std::vector ids{stored(State::kWaiting, publish(1)), stored(State::kWaiting, removed)};
-  const Converter converter("a", {}, folder, uploads);
+  const Converter converter("a", {}, folder, uploads, shelves);
   for (const std::string& id : ids) {
     ASSERT_TRUE(eventually([&] { return !uploads.find(id).value().pending(); }));
     EXPECT_EQ(uploads.find(id).value().state, State::kDone);
@@ -117,60 +83,27 @@ TEST_F(UploadsTest, OneThatWasPublishedBeforeItsStudioDiedIsNotConvertedAgain) {
   EXPECT_EQ(folder.list().size(), 1);
 }
 
-TEST_F(UploadsTest, OnlyWhatWasDiscardedOrLeftUnfinishedLosesItsOriginal) {
-  const std::string discarded = stored(State::kDiscarded);
-  const std::string unfinished = stored(State::kReceiving);
-  const std::vector kept{stored(State::kWaiting), stored(State::kFailed),
-                         stored(State::kDone, 100'000), stored(State::kDiscarded, 100'001)};
-  sweep_uploads(folder, uploads, now + kSecondsToUndo);
-  EXPECT_EQ(original(discarded), "");
-  EXPECT_EQ(original(unfinished), "a");
-  sweep_uploads(folder, uploads, now + 2 * kSecondsToUndo);
-  EXPECT_EQ(original(unfinished), "");
-  for (const std::string& id : kept) EXPECT_EQ(original(id), "a");
-  EXPECT_EQ(uploads.list().size(), 2);
+TEST_F(UploadsTest, ARecordThatIsOlderThanItsLectureMakesNoSecondOne) {
+  const std::string id = stored(State::kWaiting);
+  const LectureId lecture = publish(1, {.original = id});
+  const Converter converter("a", {}, folder, uploads, shelves);
+  ASSERT_TRUE(eventually([&] { return !uploads.find(id).value().pending(); }));
+  EXPECT_EQ(uploads.find(id).value().state, State::kDone);
+  EXPECT_EQ(uploads.find(id).value().lecture, lecture);
 }
 
-TEST_F(UploadsTest, OneThatFailedAsItWasPublishedKeepsItsOriginalOnlyIfItIsALecture) {
-  const std::vector ids{stored(State::kDiscarded, publish(1)), stored(State::kDiscarded, 100'001)};
-  for (const std::string& id : ids) {
-    uploads.change(id, [](Upload& upload) {
-      upload.problem = "the server could not store it";
-      return true;
-    });
-  }
-  sweep_uploads(folder, uploads, now + kSecondsToUndo);
-  EXPECT_EQ(original(ids[1]), "a");
-  sweep_uploads(folder, uploads, now + 2 * kSecondsToUndo);
-  EXPECT_EQ(original(ids[0]), "a");
-  EXPECT_EQ(original(ids[1]), "");
-  EXPECT_EQ(uploads.list().size(), 0);
+TEST_F(UploadsTest, BytesThatComeAfterADiscardAreNotStored) {
+  const std::string id = stored(State::kDiscarded);
+  EXPECT_THROW(uploads.append(id, 1, "b"), uploads::WrongOffset);
+  uploads.delete_record(id);
+  EXPECT_THROW(uploads.append(id, 1, "b"), uploads::WrongOffset);
+  EXPECT_EQ(original(id), "a");
 }
 
-TEST_F(UploadsTest, ARemovedLectureAndItsOriginalGoWhenThatCanNoLongerBeUndone) {
-  const std::string upload = stored(State::kDone);
-  const LectureId id = publish(1, {.courses = {"17"}, .original = upload, .binned = now});
-  const auto undo = [&](std::int64_t time) {
-    media::Lecture lecture = folder.describe(id);
-    LectureEdit{.removed = false}.apply(lecture, "17", time);
-  };
-  const auto catalogue = media::CatalogueScanner(folder).scan();
-  sweep_lectures(folder, *catalogue, uploads, now + kSecondsToUndo - 1);
-  EXPECT_NO_THROW(undo(now + kSecondsToUndo - 1));
-  EXPECT_THROW(undo(now + kSecondsToUndo), Refusal);
-  EXPECT_EQ(original(upload), "a");
-  sweep_lectures(folder, *catalogue, uploads, now + kSecondsToUndo + 1);
-  EXPECT_THAT(folder.list(), ElementsAre());
-  EXPECT_EQ(original(upload), "");
-}
-
-TEST_F(UploadsTest, ASweepThatHasNotHeardOfAnUndoDeletesNothing) {
-  const LectureId id = publish(1, {.binned = now});
-  const auto old = media::CatalogueScanner(folder).scan();
-  folder.change(id, media::Storage::Draft(folder),
-                [](media::Lecture& lecture) { lecture.binned = 0; });
-  sweep_lectures(folder, *old, uploads, now + 2 * kSecondsToUndo);
-  EXPECT_EQ(folder.describe(id).binned, 0);
+TEST_F(UploadsTest, AnUnreadableRecordHidesNoOther) {
+  begin(1);
+  fs::create_symlink("loop", folder.local_folder() / "uploads/loop");
+  EXPECT_EQ(uploads.list().size(), 1);
 }
 
 }  // namespace

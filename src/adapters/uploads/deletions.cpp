@@ -1,0 +1,92 @@
+#include "adapters/uploads/deletions.h"
+
+namespace convoy::uploads {
+namespace {
+
+// In place of an upload's id.
+constexpr const char* kNoOriginal = "none";
+
+std::string key_of(LectureId id) { return kDeletions + std::to_string(id); }
+
+// A bucket keeps a removal as an edition, until the lecture's files are deleted.
+std::optional<Edition> stored_edition(const media::Storage& storage, LectureId id) try {
+  return storage.describe_with_stamp(id).first.edition;
+} catch (const media::NoSuchLecture&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+LectureId lecture_of(const std::string& upload, const media::Catalogue& catalogue) {
+  for (const auto* shelf : {&catalogue.lectures, &catalogue.binned}) {
+    for (const auto& [id, lecture] : *shelf) {
+      if (lecture->original == upload) return id;
+    }
+  }
+  return 0;
+}
+
+bool was_removed(const media::Storage& storage, LectureId id) {
+  // The first also holds for a bucket's claim that cannot be read.
+  return storage.removal_of(id) && std::ranges::any_of(storage.removed(), [&](const auto& note) {
+           return note.second == id;
+         });
+}
+
+std::string Deletions::record_for(LectureId id) const try {
+  const media::Lecture lecture = storage_.describe(id);
+  return lecture.original.empty() && lecture.binned != 0 ? kNoOriginal : lecture.original;
+} catch (const media::NoSuchLecture&) {
+  return "";
+} catch (const s3::Unavailable&) {
+  throw;
+} catch (const std::exception&) {
+  // A damaged lecture must be removable all the same.
+  const std::vector<Upload> recent = uploads_.list();
+  const auto upload = std::ranges::find(recent, id, &Upload::lecture);
+  return upload == recent.end() ? "" : upload->id;
+}
+
+Edition Deletions::begin(LectureId id) const {
+  if (const std::string record = record_for(id); !record.empty())
+    objects_.put_if(key_of(id), record, std::nullopt);
+  return storage_.remove(id);
+}
+
+bool Deletions::is_gone(LectureId id) const {
+  if (const auto edition = stored_edition(storage_, id)) {
+    if (!edition->removed) return false;
+    storage_.remove(id);
+    if (stored_edition(storage_, id)) return false;
+  }
+  return was_removed(storage_, id);
+}
+
+bool Deletions::finish(LectureId id) const {
+  const auto record = objects_.get(key_of(id));
+  if (!record) return true;
+  if (!is_gone(id)) return false;
+  if (record->bytes != kNoOriginal && !release_original(record->bytes)) return false;
+  abandon(id);
+  return true;
+}
+
+std::vector<LectureId> Deletions::unfinished() const {
+  std::vector<LectureId> ids;
+  for (const std::string& name : objects_.names(kDeletions)) {
+    if (const auto id = media::parse_lecture_id(name)) ids.push_back(*id);
+  }
+  return ids;
+}
+
+void Deletions::abandon(LectureId id) const { objects_.remove(key_of(id)); }
+
+bool Deletions::release_original(const std::string& upload) const {
+  const auto catalogue = look_();
+  if (lecture_of(upload, *catalogue) != 0) return true;
+  if (catalogue->trouble || !catalogue->unreadable.empty()) return false;
+  uploads_.delete_original(upload);
+  return true;
+}
+
+}  // namespace convoy::uploads
