@@ -24,7 +24,7 @@ from store import Cluster, Distance, Meddler, Store, wait_until
 
 CONVOY, WEED = (str(Path(name).resolve()) for name in sys.argv[1:3])
 # The studio asks these on a timer, whatever happens to lectures.
-STUDIO_LISTINGS = tuple(f"GET ?list-type=2&prefix={folder}%2F" for folder in ("deletions", "uploads", "viewings", "figures"))
+STUDIO_LISTINGS = tuple(f"GET ?list-type=2&prefix={folder}%2F" for folder in ("waits", "deletions", "uploads", "viewings", "figures"))
 FORMAT_1 = Path(__file__).parent.parent / "adapters/media/format-1"
 FORMAT_2 = FORMAT_1.with_name("format-2")
 COURSES = FORMAT_1.with_name("format-2-courses")
@@ -754,7 +754,7 @@ class BucketTest(unittest.TestCase):
         cluster.run("lectures", "edit", 100298, "--title", "After")
         cluster.run("lectures", "remove", 100299)
         wait_until("the edge knows", lambda: self.titles_at_the_edge()[0] == "After")
-        seen = {line for line in way.seen if not line.startswith(STUDIO_LISTINGS)}
+        seen = {line for line in way.seen if not line.startswith((*STUDIO_LISTINGS, "GET waits/"))}
         self.assertEqual(seen, {"GET changed", "GET descriptions/100298", "GET descriptions/100299", "GET ids/100299"})
         self.assertGreater(cluster.play([(0, "ana", 100000, 0)], until=3)["frames_checked"], 29)
 

@@ -37,12 +37,12 @@ class InAFolder(unittest.TestCase):
         self.lecture = int(self.cluster.run("ingest", video, "--course", "17").stdout)
         wait_until("every node", lambda: self.replay([(0, "first", "play", 0)], 1).wait() == 0)
 
-    def replay(self, rows: list[Row], until: int) -> Any:
+    def replay(self, rows: list[Row], until: int, prefix: str = "") -> Any:
         trace = self.folder / "trace.csv"
         lines = [f"{at:.3f},{who},{action},{self.lecture},{value}\n" for at, who, action, value in sorted(rows)]
         trace.write_text("time,student,action,lecture,value\n" + "".join(lines))
-        events = self.folder / f"{time.monotonic_ns()}.events"
-        options = ["--trace", trace, "--until", until, "--record", events, "--student-prefix", ""]
+        events = self.folder / f"{time.monotonic_ns()}.{prefix}events"
+        options = ["--trace", trace, "--until", until, "--record", events, "--student-prefix", prefix]
         return self.enterContext(self.cluster.begin("load", *options))
 
     def on_screens(self) -> Counter[tuple[str, int]]:
@@ -86,6 +86,7 @@ class InAFolder(unittest.TestCase):
             steps: list[tuple[str, object]] = [("play", draw.randrange(40)), ("skip", draw.choice([-9, -3, 12]))]
             steps += [("speed", draw.choice([1, 2])), ("pause", ""), ("resume", ""), ("seek", draw.randrange(60)), ("stop", "")]
             rows += [(2.5 * at + 2 * draw.random(), who, *step) for at, step in enumerate(steps)]
+        self.replay([(0, "uncounted", "play", 20)], 3, "load:").communicate()
         self.signal("studio", signal.SIGSTOP)
         self.replay(rows, 19).communicate()
         self.signal("studio", signal.SIGCONT)

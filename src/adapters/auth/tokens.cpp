@@ -107,6 +107,7 @@ Grant read_grant(const json& claims) {
   }
   grant.teacher = claims.contains("teacher") && claims["teacher"] == true;
   grant.preview = grant.teacher || (claims.contains("preview") && claims["preview"] == true);
+  grant.made_up = claims.contains("made_up") && claims["made_up"] == true;
   if (lectures == "all") return grant;
   grant.lectures.emplace();
   for (const json& lecture : lectures) {
@@ -173,6 +174,7 @@ std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry,
   if (!grant.courses.empty()) claims["courses"] = grant.courses;
   if (grant.preview) claims["preview"] = true;
   if (grant.teacher) claims["teacher"] = true;
+  if (grant.made_up) claims["made_up"] = true;
   if (!course_title.empty()) claims["course_title"] = course_title;
   if (!launched_by.empty()) claims["launched_by"] = launched_by;
   return sign(keys_, Audience::kViewer, grant.student, expiry, std::move(claims));

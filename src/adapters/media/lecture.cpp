@@ -215,7 +215,9 @@ LectureInfo Lecture::info(Rendition rendition) const {
           .recording = cut(),
           .courses = courses,
           .closed_courses = std::move(closed),
-          .first = trim.first};
+          .first = trim.first,
+          .untrimmed_recording = recording.standard().salt,
+          .owner = owning_course()};
 }
 
 std::set<std::string> Lecture::files() const {

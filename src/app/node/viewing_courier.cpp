@@ -50,7 +50,11 @@ Time ViewingCourier::poll(Time now) {
 }
 
 bool ViewingCourier::prepare(Time now) {
-  if (question_.has_batch()) return true;
+  const Duration waited = now - std::exchange(prepared_, now);
+  if (question_.has_batch()) {
+    question_.mutable_batch()->set_sent_ms(question_.batch().sent_ms() + waited / 1ms);
+    return true;
+  }
   const auto wall = std::chrono::system_clock::now().time_since_epoch();
   viewings::Batch batch = log_.take(now, std::chrono::duration_cast<Duration>(wall));
   if (!keeps_rows_) batch.clear_rows();

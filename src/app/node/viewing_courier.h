@@ -30,6 +30,7 @@ class ViewingCourier final : public Actor {
   const bool keeps_rows_;
   const std::uint64_t sender_;
   std::uint64_t sequence_ = 0;
+  Time prepared_;
   Time next_batch_;
   ViewingLog log_;
   std::atomic<bool> failing_ = false;

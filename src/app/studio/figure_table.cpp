@@ -10,7 +10,11 @@ using viewings::kSpanFrames;
 json figure_table(const viewings::LectureFigures& kept, const media::Lecture& lecture,
                   const std::string& course) {
   viewings::Figures figures;
-  for (const auto& [name, part] : kept.courses()) {
+  for (const viewings::Figures& total : kept.totals()) {
+    if (total.recording() == lecture.recording.standard().salt && total.course() == course)
+      add(figures, total);
+  }
+  for (const auto& [name, part] : kept.unattributed()) {
     if ((name.empty() ? lecture.owning_course() : name) == course) add(figures, part);
   }
   json spans = json::array();

@@ -35,6 +35,7 @@ Studio::Studio(const std::string& name, const Config& config, Cluster cluster)
       objects_(uploads::open_objects(config.library, *storage_)),
       visits_(*objects_, config.platform.issuer, cluster_.withdrawal),
       archive_(*objects_, config.studio.summary_days),
+      desk_(*storage_, *objects_, shelves_, config.studio.summary_days),
       converter_(name, config.studio, *storage_, uploads_, shelves_),
       copier_(*storage_, shelves_, config.studio.memory_mib),
       upload_routes_(config, uploads_, shelves_, [this] { converter_.wake(); }),

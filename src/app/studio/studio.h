@@ -46,7 +46,7 @@ class Studio {
   const Visits visits_;
   Shelves shelves_{*storage_};
   const ViewingArchive archive_;
-  const ViewingDesk desk_{*storage_, shelves_, archive_};
+  ViewingDesk desk_;
   Converter converter_;
   Copier copier_;
   UploadRoutes upload_routes_;

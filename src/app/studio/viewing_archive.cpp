@@ -2,40 +2,68 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
-
 #include "adapters/media/in_parallel.h"
+#include "app/studio/viewing_keys.h"
 
 namespace convoy::studio {
 namespace {
 
+using uploads::kBatches;
+using uploads::kFigures;
 using uploads::Objects;
 using viewings::Batch;
 using viewings::Row;
 
-const std::string kBatches = "viewings/new/";
-const std::string kErased = "viewings/erased/";
-const std::string kFigures = "figures/";
-// A look-up reads one group's objects, and each filing rewrites the latest of every group.
-constexpr std::uint64_t kGroups = 64;
 constexpr std::int64_t kHour = 3600;
 constexpr std::int64_t kDay = 24 * kHour;
-// No edge holds on to a batch for longer.
-constexpr std::int64_t kRememberSenders = 30 * kDay;
 constexpr std::size_t kMostBytesAtOnce = 128 << 20;
-
-std::string group_of(std::uint64_t student) {
-  return fmt::format("viewings/{:02}/", student % kGroups);
-}
 
 std::int64_t began(const Row& row) { return row.began_ms() / 1000; }
 
-// 0 if it begins with none.
-template <typename Number>
-Number leading_number(std::string_view text) {
-  Number number = 0;
-  std::from_chars(text.begin(), text.end(), number);
-  return number;
+std::string key_of(const Row& row, std::int64_t now) {
+  return group_of(row.student()) + std::to_string(std::min(began(row), now) / kHour);
+}
+
+std::string figures_key(LectureId lecture) { return kFigures + std::to_string(lecture); }
+
+// Lets work go on past single objects that fail. Any thread may call `attempt`.
+class Failures {
+ public:
+  explicit Failures(const Objects& objects) : objects_(objects) {}
+
+  void attempt(const std::string& key, const std::function<void()>& work) try {
+    work();
+  } catch (const std::exception& error) {
+    objects_.names(kErased);  // Throws if the whole store is away.
+    const std::scoped_lock lock(mutex_);
+    reasons_[key] = error.what();
+  }
+
+  void attempt_each(const std::string& folder,
+                    const std::function<void(const std::string& name)>& work) {
+    const std::vector<std::string> names = objects_.names(folder);
+    media::in_parallel(names.size(), [&](std::size_t at) {
+      attempt(folder + names[at], [&] { work(names[at]); });
+    });
+  }
+
+  bool any() const { return !reasons_.empty(); }
+  bool has(const std::string& key) const { return reasons_.contains(key); }
+  void throw_first() const {
+    if (any()) throw std::runtime_error(reasons_.begin()->first + ": " + reasons_.begin()->second);
+  }
+
+ private:
+  const Objects& objects_;
+  std::mutex mutex_;
+  std::map<std::string, std::string> reasons_;
+};
+
+// False if none went.
+bool erase_from(auto& list, const auto& goes) {
+  const int before = list.size();
+  list.erase(std::remove_if(list.begin(), list.end(), goes), list.end());
+  return list.size() != before;
 }
 
 // One that is damaged counts as empty, so that it holds up nothing else.
@@ -58,13 +86,21 @@ void change(const Objects& objects, const std::string& key, const auto& edit) {
   }
 }
 
-// In the order in which rows move, so that none is missed on its way.
-void for_each_key_of(const Objects& objects, std::uint64_t student,
-                     const std::function<void(const std::string&)>& work) {
-  for (const std::string& folder : {kBatches, group_of(student)}) {
-    const std::vector<std::string> names = objects.names(folder);
-    media::in_parallel(names.size(), [&](std::size_t at) { work(folder + names[at]); });
+// Every revision that is stored.
+std::vector<Row> stored_rows(const Objects& objects, std::uint64_t student, Failures& failures) {
+  std::mutex mutex;
+  std::vector<Row> rows;
+  // In the order in which rows move, so that none is missed on its way.
+  for (const std::string& folder : {std::string(kBatches), group_of(student)}) {
+    failures.attempt_each(folder, [&](const std::string& name) {
+      const auto object = objects.get(folder + name);
+      const std::scoped_lock lock(mutex);  // Decoded, each takes several times its bytes.
+      const auto batch = decode<Batch>(folder + name, object);
+      std::ranges::copy_if(batch.rows(), std::back_inserter(rows),
+                           [&](const Row& row) { return row.student() == student; });
+    });
   }
+  return rows;
 }
 
 void keep_latest_revisions(std::vector<Row>& rows) {
@@ -79,156 +115,164 @@ bool is_erased(const Row& row, const std::map<std::uint64_t, std::int64_t>& eras
   return found != erasures.end() && began(row) <= found->second + 1;
 }
 
-// An edge's batch does not say when a student watched. So one who was erased does not count towards
-// a span's five for as long as the erasure is noted.
-bool forget_erased(viewings::Figures& figures, LectureId lecture,
-                   const std::map<std::uint64_t, std::int64_t>& erasures) {
-  std::set<std::uint32_t> marks;
-  for (const auto& [student, time] : erasures) marks.insert(viewings::mark_of(student, lecture));
-  return forget_students(figures, marks);
+void scrub(const Objects& objects, const Erasures& erased, Failures& failures) {
+  std::vector<std::string> folders{kBatches};
+  for (const auto& [student, time] : erased) {
+    if (std::ranges::count(folders, group_of(student)) == 0) folders.push_back(group_of(student));
+  }
+  for (const std::string& folder : folders) {
+    failures.attempt_each(folder, [&](const std::string& name) {
+      change<Batch>(objects, folder + name, [&](Batch& kept) {
+        bool changed = erase_from(*kept.mutable_rows(),
+                                  [&](const Row& row) { return is_erased(row, erased); });
+        for (viewings::Figures& figures : *kept.mutable_figures())
+          changed = forget_erased(figures, figures.lecture(), erased) || changed;
+        return changed;
+      });
+    });
+  }
+  failures.attempt_each(kFigures, [&](const std::string& name) {
+    change<viewings::LectureFigures>(objects, kFigures + name, [&](auto& kept) {
+      return forget_erased(kept, leading_number<LectureId>(name), erased);
+    });
+  });
 }
 
-bool forget_erased(viewings::LectureFigures& kept, LectureId lecture,
-                   const std::map<std::uint64_t, std::int64_t>& erasures) {
-  bool changed = false;
-  for (auto& [course, figures] : *kept.mutable_courses())
-    changed = forget_erased(figures, lecture, erasures) || changed;
-  return changed;
-}
+// The batches of one filing.
+struct Pile {
+  std::vector<std::string> keys;  // Of those that were read.
+  Unread unread;
+  std::map<LectureId, std::vector<Part>> lectures;
+  std::map<std::string, std::vector<std::string>> rows;  // Encoded, by the key that they go to.
+  std::size_t bytes = 0;
+  bool repeat_erasures = false;
 
-struct Part {
-  std::uint64_t sender;
-  std::uint64_t sequence;
-  std::string figures;
+  void take(const std::string& name, const std::optional<Objects::Object>& object,
+            std::int64_t now) {
+    if (!object) {
+      const auto sender = leading_number<std::uint64_t>(name.substr(name.find('.') + 1), 16);
+      unread[sender].push_back(leading_number<std::uint64_t>(name));
+      return;
+    }
+    const auto batch = decode<Batch>(keys.emplace_back(kBatches + name), object);
+    bytes += object->bytes.size();
+    repeat_erasures = repeat_erasures || batch.repeat_erasures();
+    for (const auto& figures : batch.figures()) {
+      lectures[figures.lecture()].push_back(
+          {batch.sender(), batch.sequence(), figures.SerializeAsString()});
+    }
+    for (const Row& row : batch.rows()) rows[key_of(row, now)].push_back(row.SerializeAsString());
+  }
 };
 
-bool add_new(viewings::LectureFigures& kept, const std::vector<Part>& parts, std::int64_t now) {
-  auto before = kept.added();
-  for (const auto& [sender, last] : before) {
-    if (last.time() < now - kRememberSenders) kept.mutable_added()->erase(sender);
+// Leaves of a batch only what could not be filed.
+void retire(const Objects& objects, const std::string& key, const Failures& failures,
+            std::int64_t now) {
+  bool empty = true;
+  if (failures.any()) {
+    change<Batch>(objects, key, [&](Batch& left) {
+      const bool rows = erase_from(*left.mutable_rows(),
+                                   [&](const Row& row) { return !failures.has(key_of(row, now)); });
+      const bool figures = erase_from(*left.mutable_figures(), [&](const auto& part) {
+        return !failures.has(figures_key(part.lecture()));
+      });
+      empty = left.rows().empty() && left.figures().empty();
+      return !empty && (rows || figures);
+    });
   }
-  bool changed = false;
-  for (const auto& [sender, sequence, encoded] : parts) {
-    if (sequence <= before[sender].sequence()) continue;
-    viewings::Figures figures;
-    figures.ParseFromString(encoded);
-    add((*kept.mutable_courses())[figures.course()], figures);
-    auto& last = (*kept.mutable_added())[sender];
-    last.set_sequence(sequence);
-    last.set_time(now);
-    changed = true;
-  }
-  return changed;
+  if (empty) objects.remove(key);
 }
 
 }  // namespace
 
-void ViewingArchive::receive(const Batch& batch) const {
+void ViewingArchive::receive(Batch batch, std::int64_t now) const {
+  // Erasures are dated by a studio's clock, and the edge's may be ahead.
+  const std::int64_t lead = std::max<std::int64_t>(batch.sent_ms() - (now + 1) * 1000, 0);
+  for (Row& row : *batch.mutable_rows()) row.set_began_ms(row.began_ms() - lead);
   objects_.put_if(fmt::format("{}{:010}.{:016x}", kBatches, batch.sequence(), batch.sender()),
                   batch.SerializeAsString(), std::nullopt);
 }
 
 bool ViewingArchive::file_batches(std::int64_t now, const std::stop_token& stop) const {
-  std::vector<std::string> keys;
-  // These are encoded, as decoded they would take several times the memory.
-  std::map<LectureId, std::vector<Part>> lectures;
-  std::map<std::string, std::vector<std::string>> rows;
-  std::size_t bytes = 0;
+  Failures failures(objects_);
+  Pile pile;
   for (const std::string& name : objects_.names(kBatches)) {
-    if (bytes >= kMostBytesAtOnce || stop.stop_requested()) break;
-    const std::string& key = keys.emplace_back(kBatches + name);
-    const auto batch = decode<Batch>(key, objects_.get(key));
-    bytes += batch.ByteSizeLong();
-    for (const auto& figures : batch.figures()) {
-      lectures[figures.lecture()].push_back(
-          {batch.sender(), batch.sequence(), figures.SerializeAsString()});
-    }
-    for (const Row& row : batch.rows()) {
-      if (is_expired(began(row), now)) continue;
-      const std::int64_t hour = std::min(began(row), now) / kHour;
-      rows[group_of(row.student()) + std::to_string(hour)].push_back(row.SerializeAsString());
-    }
+    std::optional<Objects::Object> object;
+    if (pile.bytes < kMostBytesAtOnce && !stop.stop_requested())
+      failures.attempt(kBatches + name, [&] { object = objects_.get(kBatches + name); });
+    pile.take(name, object, now);
   }
-  if (keys.empty()) return false;
+  if (pile.keys.empty() && !failures.any()) return false;
   const Erasures known = erasures();
-  file_rows(rows, known);
-  for (const auto& lecture : lectures) {
+  if (summary_days_ == 0) pile.rows.clear();
+  for (const auto& more : pile.rows)
+    failures.attempt(more.first, [&] { file_rows(more.first, more.second, known); });
+  for (const auto& lecture : pile.lectures) {
     if (stop.stop_requested()) return false;
-    change<viewings::LectureFigures>(objects_, kFigures + std::to_string(lecture.first),
-                                     [&](auto& kept) {
-                                       const bool added = add_new(kept, lecture.second, now);
-                                       return forget_erased(kept, lecture.first, known) || added;
-                                     });
-  }
-  for (const auto& [student, time] : erasures()) {
-    if (!known.contains(student) || known.at(student) != time) scrub(student, time);
-  }
-  for (const std::string& key : keys) objects_.remove(key);
-  return bytes >= kMostBytesAtOnce;
-}
-
-void ViewingArchive::file_rows(const std::map<std::string, std::vector<std::string>>& by_key,
-                               const Erasures& known) const {
-  for (const auto& more : by_key) {
-    change<Batch>(objects_, more.first, [&](Batch& kept) {
-      std::vector<Row> rows;
-      std::ranges::move(*kept.mutable_rows(), std::back_inserter(rows));
-      for (const std::string& row : more.second) rows.emplace_back().ParseFromString(row);
-      std::erase_if(rows, [&](const Row& row) { return is_erased(row, known); });
-      keep_latest_revisions(rows);
-      kept.clear_rows();
-      for (Row& row : rows) *kept.add_rows() = std::move(row);
-      return true;
+    const std::string key = figures_key(lecture.first);
+    failures.attempt(key, [&] {
+      change<viewings::LectureFigures>(objects_, key, [&](auto& kept) {
+        const bool added = add_new(kept, lecture.second, pile.unread, now);
+        return forget_erased(kept, lecture.first, known) || added;
+      });
     });
   }
+  Erasures missed;
+  std::ranges::set_difference(erasures(), pile.repeat_erasures ? Erasures() : known,
+                              std::inserter(missed, missed.end()));
+  if (!missed.empty()) scrub(objects_, missed, failures);
+  for (const std::string& key : pile.keys)
+    failures.attempt(key, [&] { retire(objects_, key, failures, now); });
+  failures.throw_first();
+  return pile.bytes >= kMostBytesAtOnce;
+}
+
+void ViewingArchive::file_rows(const std::string& key, const std::vector<std::string>& more,
+                               const Erasures& known) const {
+  change<Batch>(objects_, key, [&](Batch& kept) {
+    std::vector<Row> rows;
+    std::ranges::move(*kept.mutable_rows(), std::back_inserter(rows));
+    for (const std::string& row : more) rows.emplace_back().ParseFromString(row);
+    std::erase_if(rows, [&](const Row& row) { return is_erased(row, known); });
+    keep_latest_revisions(rows);
+    kept.clear_rows();
+    for (Row& row : rows) *kept.add_rows() = std::move(row);
+    return true;
+  });
 }
 
 bool ViewingArchive::is_expired(std::int64_t time, std::int64_t now) const {
   return time + summary_days_ * kDay <= now;
 }
 
-void ViewingArchive::forget_expired(std::int64_t now) const {
-  for (std::uint64_t group = 0; group < kGroups; ++group) {
-    for (const std::string& hour : objects_.names(group_of(group))) {
-      if (is_expired((leading_number<std::int64_t>(hour) + 1) * kHour, now))
-        objects_.remove(group_of(group) + hour);
-    }
-  }
-  for (const std::string& name : objects_.names(kErased)) {
-    if (is_expired(leading_number<std::int64_t>(name) + kDay, now)) objects_.remove(kErased + name);
-  }
-}
-
-void ViewingArchive::forget_lectures(const media::Storage::Removed& removed) const {
-  const std::vector<std::string> names = objects_.names(kFigures);
-  for (const auto& [source, id] : removed) {
-    const std::string name = std::to_string(id);
-    if (std::ranges::binary_search(names, name)) objects_.remove(kFigures + name);
-  }
+void ViewingArchive::attribute_figures(const media::Catalogue& catalogue) const {
+  Failures failures(objects_);
+  failures.attempt_each(kFigures, [&](const std::string& name) {
+    const auto lecture = catalogue.find(leading_number<LectureId>(name));
+    if (!lecture) return;
+    change<viewings::LectureFigures>(objects_, kFigures + name,
+                                     [&](auto& kept) { return attribute(kept, *lecture); });
+  });
+  failures.throw_first();
 }
 
 viewings::LectureFigures ViewingArchive::figures_of(LectureId lecture) const {
-  const std::string key = kFigures + std::to_string(lecture);
+  const std::string key = figures_key(lecture);
   return decode<viewings::LectureFigures>(key, objects_.get(key));
 }
 
 std::vector<Row> ViewingArchive::rows_of(std::uint64_t student, std::int64_t now) const {
   const Erasures erased = erasures();
-  std::mutex mutex;
-  std::vector<Row> rows;
-  for_each_key_of(objects_, student, [&](const std::string& key) {
-    const auto object = objects_.get(key);
-    const std::scoped_lock lock(mutex);  // Decoded, each takes several times its bytes.
-    const auto batch = decode<Batch>(key, object);
-    std::ranges::copy_if(batch.rows(), std::back_inserter(rows), [&](const Row& row) {
-      return row.student() == student && !is_erased(row, erased) && !is_expired(began(row), now);
-    });
-  });
+  Failures failures(objects_);
+  std::vector<Row> rows = stored_rows(objects_, student, failures);
+  failures.throw_first();
+  std::erase_if(
+      rows, [&](const Row& row) { return is_erased(row, erased) || is_expired(began(row), now); });
   keep_latest_revisions(rows);
   return rows;
 }
 
-ViewingArchive::Erasures ViewingArchive::erasures() const {
+Erasures ViewingArchive::erasures() const {
   Erasures erasures;
   for (const std::string& name : objects_.names(kErased)) {
     std::int64_t& time = erasures[leading_number<std::uint64_t>(name.substr(name.find('.') + 1))];
@@ -238,30 +282,13 @@ ViewingArchive::Erasures ViewingArchive::erasures() const {
 }
 
 void ViewingArchive::erase(std::uint64_t student, std::int64_t now) const {
-  objects_.put_if(fmt::format("{}{}.{}", kErased, now, student), "erased", std::nullopt);
-  scrub(student, now);
-}
-
-void ViewingArchive::scrub(std::uint64_t student, std::int64_t time) const {
-  const Erasures erased{{student, time}};
-  for_each_key_of(objects_, student, [&](const std::string& key) {
-    change<Batch>(objects_, key, [&](Batch& kept) {
-      auto& rows = *kept.mutable_rows();
-      const int before = rows.size();
-      const auto goes = [&](const Row& row) { return is_erased(row, erased); };
-      rows.erase(std::remove_if(rows.begin(), rows.end(), goes), rows.end());
-      bool changed = rows.size() != before;
-      for (viewings::Figures& figures : *kept.mutable_figures())
-        changed = forget_erased(figures, figures.lecture(), erased) || changed;
-      return changed;
-    });
-  });
-  const std::vector<std::string> lectures = objects_.names(kFigures);
-  media::in_parallel(lectures.size(), [&](std::size_t at) {
-    change<viewings::LectureFigures>(objects_, kFigures + lectures[at], [&](auto& kept) {
-      return forget_erased(kept, leading_number<LectureId>(lectures[at]), erased);
-    });
-  });
+  Failures failures(objects_);
+  // Whatever is stored came before the erasure, by whichever clock it is dated.
+  std::int64_t time = now;
+  for (const Row& row : stored_rows(objects_, student, failures)) time = std::max(time, began(row));
+  objects_.put_if(fmt::format("{}{}.{}", kErased, time, student), "erased", std::nullopt);
+  scrub(objects_, {{student, time}}, failures);
+  failures.throw_first();
 }
 
 }  // namespace convoy::studio

@@ -2,8 +2,9 @@
 
 #include <stop_token>
 
+#include "adapters/media/catalogue.h"
 #include "adapters/uploads/objects.h"
-#include "protocol/viewings/figures.h"
+#include "app/studio/kept_figures.h"
 
 namespace convoy::studio {
 
@@ -16,29 +17,25 @@ class ViewingArchive {
       : objects_(objects), summary_days_(summary_days) {}
 
   // Returns once it is durable. A sender's batches must come in order.
-  void receive(const viewings::Batch& batch) const;
+  void receive(viewings::Batch batch, std::int64_t now) const;
   // Moves what was received into the lectures' figures and the students' summaries. True if it
-  // has left some for the next call.
+  // has left some for the next call. What cannot be filed waits, and it then throws at the end.
   bool file_batches(std::int64_t now, const std::stop_token& stop = {}) const;
-  void forget_expired(std::int64_t now) const;
-  void forget_lectures(const media::Storage::Removed& removed) const;
+  // Gives the figures that release 0.5.0 left to their lectures' present recordings and owners.
+  void attribute_figures(const media::Catalogue& catalogue) const;
 
   // As far as the batches are filed.
   viewings::LectureFigures figures_of(LectureId lecture) const;
   std::vector<viewings::Row> rows_of(std::uint64_t student, std::int64_t now) const;
   // Their rows, and their marks in every lecture's figures. Also what edges send later about
-  // connections from before now.
+  // connections from before now. If it throws, it has erased all that it could.
   void erase(std::uint64_t student, std::int64_t now) const;
 
  private:
-  // When each student was last erased.
-  using Erasures = std::map<std::uint64_t, std::int64_t>;
-
   Erasures erasures() const;
   bool is_expired(std::int64_t time, std::int64_t now) const;
-  void file_rows(const std::map<std::string, std::vector<std::string>>& by_key,
+  void file_rows(const std::string& key, const std::vector<std::string>& more,
                  const Erasures& known) const;
-  void scrub(std::uint64_t student, std::int64_t time) const;
 
   const uploads::Objects& objects_;
   const std::uint32_t summary_days_;

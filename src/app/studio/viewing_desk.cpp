@@ -15,22 +15,29 @@ constexpr int kRestForEachOfWork = 9;
 
 }  // namespace
 
-ViewingDesk::ViewingDesk(const media::Storage& storage, Shelves& shelves,
-                         const ViewingArchive& archive)
+ViewingDesk::ViewingDesk(const media::Storage& storage, const uploads::Objects& objects,
+                         Shelves& shelves, std::uint32_t summary_days)
     : storage_(storage),
       shelves_(shelves),
-      archive_(archive),
+      archive_(objects, summary_days),
+      expiry_(objects, summary_days),
+      leftovers_(storage.remote() && exists(storage.local_folder() / uploads::kViewings)
+                     ? std::make_unique<Leftovers>(storage, summary_days)
+                     : nullptr),
       clerk_(std::bind_front(&ViewingDesk::keep_filing, this)) {}
 
 viewings::Answer ViewingDesk::answer(const viewings::Question& question) const try {
   if (question.has_batch()) {
     require_disk_room(storage_.local_folder());
-    archive_.receive(question.batch());
+    archive_.receive(question.batch(), std::time(nullptr));
     return {};
   }
   // It throws for a library that is not mounted, which would seem to hold nothing.
   const auto catalogue = shelves_.look();
-  for (const std::uint64_t student : question.erase()) archive_.erase(student, std::time(nullptr));
+  for (const std::uint64_t student : question.erase()) {
+    archive_.erase(student, std::time(nullptr));
+    if (leftovers_) leftovers_->archive.erase(student, std::time(nullptr));
+  }
   viewings::Answer answer;
   for (const std::uint64_t student : question.find()) {
     for (viewings::Row& row : archive_.rows_of(student, std::time(nullptr)))
@@ -51,25 +58,37 @@ viewings::Answer ViewingDesk::answer(const viewings::Question& question) const t
   return answer;
 }
 
-void ViewingDesk::keep_filing(const std::stop_token& stop) const {
+void ViewingDesk::tidy() try {
+  const auto catalogue = shelves_.look();
+  expiry_.forget_summaries();
+  if (leftovers_) leftovers_->expiry.forget_summaries();
+  expiry_.forget_lectures(storage_.removed(), *catalogue);
+  if (!attributed_) archive_.attribute_figures(*catalogue);
+  attributed_ = true;
+} catch (const std::exception& error) {
+  spdlog::error("cannot tidy the notes on viewings: {}", error.what());
+}
+
+void ViewingDesk::keep_filing(const std::stop_token& stop) {
   Time next_forgetting = monotonic_now();
   bool failing = false;
   for (Duration pause = kLookEvery; rest(stop, pause);) {
-    pause = kLookEvery;
+    Time began = monotonic_now();
+    bool more = false;
     try {
       if (monotonic_now() >= next_forgetting) {
         next_forgetting = monotonic_now() + 1h;
-        archive_.forget_expired(std::time(nullptr));
-        archive_.forget_lectures(storage_.removed());
+        tidy();
+        began = monotonic_now();
       }
-      const Time began = monotonic_now();
-      if (!archive_.file_batches(std::time(nullptr), stop))
-        pause = std::clamp(kRestForEachOfWork * (monotonic_now() - began), pause, kLongestRest);
+      more = archive_.file_batches(std::time(nullptr), stop);
       failing = false;
     } catch (const std::exception& error) {
       if (!std::exchange(failing, true))
         spdlog::error("cannot file the notes on viewings: {}", error.what());
     }
+    const Duration earned = more ? 0s : kRestForEachOfWork * (monotonic_now() - began);
+    pause = std::clamp(earned, kLookEvery, kLongestRest);
   }
 }
 

@@ -8,8 +8,7 @@ namespace convoy::studio {
 namespace {
 
 using nlohmann::json;
-
-const std::string kVisits = "visits/";
+using uploads::kVisits;
 
 struct Visit {
   std::string title;

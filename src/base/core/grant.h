@@ -28,6 +28,7 @@ struct Grant {
   std::vector<std::string> courses;                // Their lectures are allowed too.
   bool preview = false;  // A teacher's: the allowed lectures are open before their release.
   bool teacher = false;  // It may add and change the lectures of its courses.
+  bool made_up = false;  // A load test's student, who is in no teacher's figures.
   Proof proof;
   std::string zone;  // The one whose networks list the bearer's address, if any.
 

@@ -28,6 +28,9 @@ struct LectureInfo {
   std::vector<std::string> courses;
   std::vector<std::string> closed_courses;  // Those of them in which it is not released.
   Frame first = 0;                          // A key frame. Those before it are trimmed away.
+  // What teachers' figures go by.
+  std::uint32_t untrimmed_recording = 0;
+  std::string owner;
 };
 
 // Reads one lecture forwards. Never blocks. For one thread at a time.

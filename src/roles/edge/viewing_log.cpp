@@ -144,10 +144,11 @@ void ViewingLog::copy_out(Connection& connection) {
 viewings::Figures* ViewingLog::figures_for(const Viewer& viewer) {
   const Grant& grant = viewer.grant;
   const std::vector<std::string>& courses = viewer.lecture.courses;
-  if (courses.empty() || grant.teacher || grant.preview) return nullptr;
+  if (courses.empty() || grant.teacher || grant.preview || grant.made_up) return nullptr;
   const auto course = std::ranges::find_first_of(grant.courses, courses);
   const LectureId lecture = viewer.group->lecture;
-  return &figures_[{lecture, course == grant.courses.end() ? "" : *course}];
+  return &figures_[{lecture, viewer.lecture.untrimmed_recording,
+                    course == grant.courses.end() ? viewer.lecture.owner : *course}];
 }
 
 viewings::Batch ViewingLog::take(Time now, Duration wall) {
@@ -158,6 +159,7 @@ viewings::Batch ViewingLog::take(Time now, Duration wall) {
     copy_out(connection);
   }
   viewings::Batch batch;
+  batch.set_sent_ms(wall / 1ms);
   for (auto& [link, row] : rows_) {
     row.set_began_ms(row.began_ms() + (wall - now.time_since_epoch()) / 1ms);
     *batch.add_rows() = std::move(row);
@@ -166,8 +168,10 @@ viewings::Batch ViewingLog::take(Time now, Duration wall) {
   for (std::size_t spans = 0; !figures_.empty() && spans < kMostSpans;) {
     auto taken = figures_.extract(figures_.begin());
     viewings::Figures& figures = *batch.add_figures() = std::move(taken.mapped());
-    figures.set_lecture(taken.key().first);
-    figures.set_course(taken.key().second);
+    const auto& [lecture, recording, course] = taken.key();
+    figures.set_lecture(lecture);
+    figures.set_recording(recording);
+    figures.set_course(course);
     spans += figures.spans().size();
   }
   return batch;

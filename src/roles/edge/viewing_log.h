@@ -41,7 +41,8 @@ class ViewingLog final : public ViewingObserver {
 
   std::unordered_map<LinkId, Connection> connections_;
   std::unordered_map<LinkId, viewings::Row> rows_;
-  std::map<std::pair<LectureId, std::string>, viewings::Figures> figures_;
+  // By lecture, recording and course.
+  std::map<std::tuple<LectureId, std::uint32_t, std::string>, viewings::Figures> figures_;
   std::uint64_t dropped_rows_ = 0;
 };
 

@@ -35,7 +35,7 @@ double peak_use(std::span<const Duration> by_second) {
 }  // namespace
 
 std::string TokenMint::issue(const StudentId& student) const {
-  return keys.issue_viewer({prefix + student}, expiry);
+  return keys.issue_viewer({.student = prefix + student, .made_up = !prefix.empty()}, expiry);
 }
 
 Worker::Worker(const Trace& trace, SwarmSettings settings, const TokenMint& mint,

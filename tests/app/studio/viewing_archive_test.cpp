@@ -5,6 +5,7 @@
 
 #include "adapters/media/scratch.h"
 #include "app/studio/figure_table.h"
+#include "app/studio/viewing_expiry.h"
 
 namespace convoy::studio {
 namespace {
@@ -16,13 +17,16 @@ using testing::SizeIs;
 constexpr std::int64_t kNow = 1'800'000'000;
 constexpr std::int64_t kDay = 86'400;
 constexpr LectureId kLecture = 100'000;
+constexpr std::uint32_t kSalt = 7;
 
 // Calls `before_write` before each change.
 struct WatchedObjects : uploads::Objects {
   explicit WatchedObjects(const media::Storage& storage)
       : real(uploads::open_objects({}, storage)) {}
 
-  std::optional<Object> get(const std::string& key) const override { return real->get(key); }
+  std::optional<Object> get(const std::string& key) const override {
+    return key == lagging ? std::nullopt : real->get(key);
+  }
   std::map<std::string, std::string> list(const std::string& folder) const override {
     return real->list(folder);
   }
@@ -41,6 +45,7 @@ struct WatchedObjects : uploads::Objects {
   void remove_all(const std::string& folder) const override { real->remove_all(folder); }
 
   std::unique_ptr<const Objects> real;
+  std::string lagging;
   std::function<void()> before_write = [] {};
 };
 
@@ -63,21 +68,30 @@ class ViewingArchiveTest : public media::ScratchTest {
     viewings::Figures& figures = *made.add_figures();
     figures.set_lecture(kLecture);
     figures.set_course(course);
+    figures.set_recording(course.empty() ? 0 : kSalt);
     (*figures.mutable_spans())[0].set_frames(125);
     (*figures.mutable_spans())[0].set_leavers(1);
     count_student((*figures.mutable_spans())[0], viewings::mark_of(student, kLecture));
     return made;
   }
 
+  void receive(const viewings::Batch& sent) const { archive.receive(sent, kNow); }
+
   nlohmann::json table(const std::string& course) const {
     archive.file_batches(kNow);
-    return figure_table(archive.figures_of(kLecture),
-                        {.courses = {"17", "18"}, .recording = {.frames = 130}}, course);
+    return figure_table(archive.figures_of(kLecture), lecture, course);
+  }
+
+  void pass(Duration time, const std::function<void()>& hourly) {
+    for (hourly(); time > 0s; time -= 2h) {
+      clocks = {clocks.monotonic + 2h, clocks.wall + 2h};
+      hourly();
+    }
   }
 
   // Of the first five seconds.
   std::vector<std::uint32_t> marks() const {
-    auto students = archive.figures_of(kLecture).courses().at("17").spans().at(0).students();
+    auto students = archive.figures_of(kLecture).totals().at(0).spans().at(0).students();
     return {students.begin(), students.end()};
   }
 
@@ -92,19 +106,24 @@ class ViewingArchiveTest : public media::ScratchTest {
   WatchedObjects objects{folder};
   const ViewingArchive archive{objects, 14};
   const ViewingArchive other_studio{*objects.real, 14};
+  media::Lecture lecture{.courses = {"17", "18"},
+                         .recording = {.frames = 130, .renditions = {{.salt = kSalt}}}};
+  uploads::Clocks clocks{.wall = kNow * 1s};
+  ViewingExpiry expiry{objects, 14, [this] { return clocks; }};
 };
 
 TEST_F(ViewingArchiveTest, ACourseSeesOnlyItsOwnTotalsAndOnlyOfFiveStudents) {
-  for (const int student : {1, 2, 3, 4, 4, 1}) archive.receive(batch(student));
-  archive.receive(batch(5, "18"));
+  for (const int student : {1, 2, 3, 4, 4, 1}) receive(batch(student));
+  receive(batch(5, "18"));
   EXPECT_EQ(table("17").dump(), R"({"hidden":true,"spans":[]})");
-  archive.receive(batch(6, ""));
+  receive(batch(6, ""));
   EXPECT_EQ(as_csv(table("17")), "from_s,to_s,watched,rewound,left\n0,5,7.000,0,7\n5,5.2,,,\n");
   EXPECT_EQ(table("18").at("hidden"), true);
-  EXPECT_THAT(archive.figures_of(kLecture).courses().at("").spans().at(0).students(), SizeIs(1));
-  archive.receive(batch(7));
+  EXPECT_THAT(archive.figures_of(kLecture).unattributed().at("").spans().at(0).students(),
+              SizeIs(1));
+  receive(batch(7));
   archive.file_batches(kNow);
-  EXPECT_THAT(archive.figures_of(kLecture).courses().at("17").spans().at(0).students(), IsEmpty());
+  EXPECT_THAT(marks(), IsEmpty());
 }
 
 TEST_F(ViewingArchiveTest, ASpanIsBlankUntilFiveStudentsHaveWatchedThatSpan) {
@@ -112,10 +131,10 @@ TEST_F(ViewingArchiveTest, ASpanIsBlankUntilFiveStudentsHaveWatchedThatSpan) {
     viewings::Batch whole = batch(student);
     auto& spans = *whole.mutable_figures(0)->mutable_spans();
     spans[1] = viewings::Span(spans.at(0));
-    archive.receive(whole);
+    receive(whole);
     return table("17").at("spans").at(1);
   };
-  for (const int student : {1, 2, 3, 4, 5}) archive.receive(batch(student));
+  for (const int student : {1, 2, 3, 4, 5}) receive(batch(student));
   for (const int student : {1, 1, 1, 1, 1, 2, 3, 4}) {
     EXPECT_EQ(watch_the_end(student).dump(),
               R"({"from_s":5,"left":null,"rewound":null,"to_s":5.2,"watched":null})");
@@ -127,9 +146,9 @@ TEST_F(ViewingArchiveTest, ABatchCountsOnceThroughARepeatARivalOrACrashAtAnyStep
   std::uint64_t students = 0;
   for (const bool crashes : {true, false}) {
     for (int step = 0; step < 5; ++step) {
-      archive.receive(batch(++students));
+      receive(batch(++students));
       const viewings::Batch last = batch(++students);
-      archive.receive(last);
+      receive(last);
       int left = step;
       objects.before_write = [&] {
         if (left-- != 0) return;
@@ -141,7 +160,7 @@ TEST_F(ViewingArchiveTest, ABatchCountsOnceThroughARepeatARivalOrACrashAtAnyStep
       }
       archive.file_batches(kNow);
       objects.before_write = [] {};
-      archive.receive(last);
+      receive(last);
       archive.file_batches(kNow);
     }
   }
@@ -150,17 +169,17 @@ TEST_F(ViewingArchiveTest, ABatchCountsOnceThroughARepeatARivalOrACrashAtAnyStep
 }
 
 TEST_F(ViewingArchiveTest, TheLatestRevisionOfARowIsFoundBeforeItIsFiled) {
-  archive.receive(batch(1));
+  receive(batch(1));
   archive.file_batches(kNow);
-  archive.receive(batch(1));
+  receive(batch(1));
   EXPECT_THAT(archive.rows_of(1, kNow),
               ElementsAre(testing::Property(&viewings::Row::revision, 2)));
 }
 
 TEST_F(ViewingArchiveTest, AnErasureCoversWhatIsFiledWaitingOrStillAtAnEdge) {
-  for (const int student : {1, 65}) archive.receive(batch(student, "17", kNow - kDay));
+  for (const int student : {1, 65}) receive(batch(student, "17", kNow - kDay));
   archive.file_batches(kNow);
-  archive.receive(batch(1));
+  receive(batch(1));
   // It comes while a studio is filing what it has read before.
   objects.before_write = [&, first = true]() mutable {
     if (!std::exchange(first, false)) return;
@@ -169,46 +188,118 @@ TEST_F(ViewingArchiveTest, AnErasureCoversWhatIsFiledWaitingOrStillAtAnEdge) {
   };
   archive.file_batches(kNow);
   EXPECT_THAT(marks(), SizeIs(1));
-  archive.receive(batch(1));
+  receive(batch(1));
   EXPECT_THAT(archive.rows_of(1, kNow), IsEmpty());
   archive.file_batches(kNow);
   EXPECT_FALSE(any_file_holds("edge of 1"));
   EXPECT_THAT(archive.rows_of(65, kNow), SizeIs(1));
-  archive.receive(batch(1, "17", kNow + 2));
+  receive(batch(1, "17", kNow + 2));
   EXPECT_THAT(archive.rows_of(1, kNow + 2), SizeIs(1));
 }
 
 TEST_F(ViewingArchiveTest, AnErasureTakesTheStudentsMarkOutOfTheFigures) {
   const std::vector<std::uint32_t> other{viewings::mark_of(2, kLecture)};
-  for (const int student : {1, 2}) archive.receive(batch(student));
+  for (const int student : {1, 2}) receive(batch(student));
   archive.file_batches(kNow);
   archive.erase(1, kNow);
   EXPECT_EQ(marks(), other);
-  archive.receive(batch(1));
+  receive(batch(1));
   archive.file_batches(kNow);
   EXPECT_EQ(marks(), other);
-  for (const int student : {3, 4, 5, 6}) archive.receive(batch(student));
+  for (const int student : {3, 4, 5, 6}) receive(batch(student));
   EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 7);
 }
 
-TEST_F(ViewingArchiveTest, SummariesExpireAndFiguresGoWithTheirLecture) {
-  archive.receive(batch(1));
-  archive.file_batches(kNow);
+TEST_F(ViewingArchiveTest, SummariesExpireWhenTheirDaysHaveReallyPassed) {
+  receive(batch(1));
+  archive.file_batches(kNow + 400 * kDay);
   archive.erase(2, kNow);
-  archive.forget_expired(kNow + 14 * kDay - 1);
+  expiry.forget_summaries();
+  clocks.wall += 400 * 24h;
+  expiry.forget_summaries();
+  clocks.wall = kNow * 1s;
+  pass(14 * 24h, [&] { expiry.forget_summaries(); });
   EXPECT_THAT(archive.rows_of(1, kNow + 14 * kDay - 1), SizeIs(1));
   EXPECT_THAT(archive.rows_of(1, kNow + 14 * kDay), IsEmpty());
-  archive.forget_expired(kNow + 15 * kDay);
+  pass(24h, [&] { expiry.forget_summaries(); });
   EXPECT_FALSE(any_file_holds("edge of 1") || any_file_holds("erased"));
-  archive.forget_lectures({{"a", kLecture + 1}});
-  EXPECT_THAT(archive.figures_of(kLecture).courses(), SizeIs(1));
-  archive.forget_lectures({{"a", kLecture}});
-  EXPECT_THAT(archive.figures_of(kLecture).courses(), IsEmpty());
+}
+
+TEST_F(ViewingArchiveTest, FiguresGoAWeekAfterTheirLectureUnlessItWasPutBack) {
+  viewings::Batch both = batch(1);
+  both.add_figures()->set_lecture(kLecture + 1);
+  receive(both);
+  archive.file_batches(kNow);
+  const media::Catalogue catalogue{.lectures = {{kLecture, std::make_shared<media::Lecture>()}},
+                                   .listed = true};
+  const auto forget = [&] {
+    expiry.forget_lectures({{"a", kLecture}, {"b", kLecture + 1}}, catalogue);
+  };
+  pass(7 * 24h - 2h, forget);
+  EXPECT_THAT(objects.names("figures/"), SizeIs(2));
+  pass(2h, forget);
+  EXPECT_THAT(objects.names("figures/"), testing::ElementsAre("100000"));
+}
+
+TEST_F(ViewingArchiveTest, ABatchThatAReadMissesCountsLaterAndOnce) {
+  for (const int student : {1, 2, 3, 4, 5, 6}) receive(batch(student));
+  objects.lagging = "viewings/new/" + objects.names("viewings/new/").front();
+  const std::string repeat = objects.real->get(objects.lagging).value().bytes;
+  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 5);
+  const std::string key = std::exchange(objects.lagging, "");
+  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 6);
+  EXPECT_THAT(archive.rows_of(1, kNow), SizeIs(1));
+  objects.put_if(key, repeat, std::nullopt);
+  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 6);
+}
+
+TEST_F(ViewingArchiveTest, UnreadableFiguresHoldUpNothingElseAndLoseNothing) {
+  const fs::path bad = folder.local_folder() / "figures/100000";
+  fs::create_directories(bad.parent_path());
+  fs::create_symlink(bad, bad);
+  for (const int student : {1, 2, 3, 4, 5, 6}) {
+    viewings::Batch both = batch(student);
+    both.add_figures()->set_lecture(kLecture + 1);
+    receive(both);
+  }
+  EXPECT_ANY_THROW(archive.file_batches(kNow));
+  EXPECT_THAT(objects.names("figures/"), SizeIs(2));
+  EXPECT_ANY_THROW(archive.erase(1, kNow));
+  fs::remove(bad);
+  EXPECT_FALSE(any_file_holds("edge of 1"));
+  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 6);
+  EXPECT_THAT(objects.names("viewings/new/"), IsEmpty());
+}
+
+TEST_F(ViewingArchiveTest, AnErasureCoversWhatAFastClockHasDated) {
+  receive(batch(1, "17", kNow + 120));
+  archive.file_batches(kNow);
+  for (const int student : {1, 2}) archive.erase(student, kNow);
+  receive(batch(1, "17", kNow + 120));
+  viewings::Batch unsent = batch(2, "17", kNow + 115);
+  unsent.set_sent_ms((kNow + 120) * 1000);
+  receive(unsent);
+  archive.file_batches(kNow);
+  EXPECT_FALSE(any_file_holds("edge of"));
+}
+
+TEST_F(ViewingArchiveTest, FiguresStayWithTheirRecordingAndCourseEvenThoseOfRelease050) {
+  for (const int student : {1, 2, 3}) receive(batch(student));
+  for (const int student : {4, 5}) receive(batch(student, ""));
+  const nlohmann::json before = table("17");
+  EXPECT_EQ(before.at("hidden"), false);
+  archive.attribute_figures({.lectures = {{kLecture, std::make_shared<media::Lecture>(lecture)}}});
+  lecture.owner = "18";
+  lecture.trim = {0, 100};
+  EXPECT_EQ(table("17"), before);
+  EXPECT_EQ(table("18").at("hidden"), true);
+  ++lecture.recording.renditions[0].salt;
+  EXPECT_EQ(table("17").at("hidden"), true);
 }
 
 TEST_F(ViewingArchiveTest, ADamagedBatchHoldsUpNoOther) {
   objects.put_if("viewings/new/0", "\xff", std::nullopt);
-  archive.receive(batch(1));
+  receive(batch(1));
   archive.file_batches(kNow);
   EXPECT_THAT(objects.names("viewings/new/"), IsEmpty());
   EXPECT_THAT(archive.rows_of(1, kNow), SizeIs(1));
@@ -218,9 +309,9 @@ using KnownBug = ViewingArchiveTest;
 
 TEST_F(KnownBug, TwoReadingsOfTheFiguresDifferByOneStudent) {
   const auto watched = [&] { return table("17").at("spans").at(0).at("watched").get<double>(); };
-  for (const int student : {1, 2, 3, 4, 5}) archive.receive(batch(student));
+  for (const int student : {1, 2, 3, 4, 5}) receive(batch(student));
   const double before = watched();
-  archive.receive(batch(6));
+  receive(batch(6));
   const double difference = watched() - before;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(difference, 1), "difference");
 }

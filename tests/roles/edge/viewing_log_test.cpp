@@ -69,6 +69,25 @@ TEST_F(ViewingLogTest, ATeacherHasASummaryButIsInNoFigure) {
   EXPECT_EQ(batch.rows_size(), 1);
 }
 
+TEST_F(ViewingLogTest, AMadeUpStudentIsInNoFigure) {
+  viewer.grant.made_up = true;
+  log.on_seen(now, viewer, {.runs = {0, 10}});
+  EXPECT_THAT(take().figures(), IsEmpty());
+}
+
+TEST_F(ViewingLogTest, FiguresNameTheRecordingAndTheOwnerOfTheirTime) {
+  viewer.grant.courses.clear();
+  for (const char* owner : {"17", "18", "18"}) {
+    viewer.lecture.owner = owner;
+    ++viewer.lecture.untrimmed_recording;
+    log.on_seen(now, viewer, {.runs = {0, 10}});
+  }
+  std::vector<std::pair<std::string, std::uint32_t>> names;
+  for (const viewings::Batch batch = take(); const auto& figures : batch.figures())
+    names.emplace_back(figures.course(), figures.recording());
+  EXPECT_THAT(names, ElementsAre(Pair("17", 1), Pair("18", 2), Pair("18", 3)));
+}
+
 TEST_F(ViewingLogTest, ARowIsSentAgainForTroubleAndAtTheEndButNotForEachSave) {
   log.on_seen(now, viewer, {.runs = {0, 1}, .starts = {90ms}});
   now += 1min;

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "adapters/media/lecture.h"
+#include "protocol/viewings/figures.h"
+
+// How one lecture's stored figures change. No I/O. Each function returns whether they did, and may
+// be repeated on its own result.
+
+namespace convoy::studio {
+
+// When each student was last erased, in seconds since 1970.
+using Erasures = std::map<std::uint64_t, std::int64_t>;
+// By sender, the sequence numbers of batches that are stored but could not be read.
+using Unread = std::map<std::uint64_t, std::vector<std::uint64_t>>;
+
+// Of a batch.
+struct Part {
+  std::uint64_t sender;
+  std::uint64_t sequence;
+  std::string figures;  // Encoded, as decoded they would take several times the memory.
+};
+
+// Each sender's parts must be in order.
+bool add_new(viewings::LectureFigures& kept, const std::vector<Part>& parts, const Unread& unread,
+             std::int64_t now);
+// Gives totals that name no recording or course to the lecture's present ones.
+bool attribute(viewings::LectureFigures& kept, const media::Lecture& lecture);
+
+// An edge's batch does not say when a student watched. So one who was erased does not count towards
+// a span's five for as long as the erasure is noted.
+bool forget_erased(viewings::Figures& figures, LectureId lecture, const Erasures& erasures);
+bool forget_erased(viewings::LectureFigures& kept, LectureId lecture, const Erasures& erasures);
+
+}  // namespace convoy::studio
