@@ -74,7 +74,7 @@ class InAFolder(unittest.TestCase):
         command = [*launcher, CONVOY, "studio", "--config", self.cluster.config, "--name", name]
         command += ["--listen", f"127.0.0.1:{port}", "--admin-listen", f"127.0.0.1:{admin}"]
         process = subprocess.Popen(command, env={**os.environ, **variables}, stderr=subprocess.DEVNULL)
-        process.port = port
+        process.port, process.admin = port, admin
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         ready = ["curl", "-sf", "--noproxy", "*", f"http://127.0.0.1:{admin}/readyz"]
@@ -246,6 +246,46 @@ class InAFolder(unittest.TestCase):
         self.restart()
         self.assertEqual(self.ask("POST", upload).status, 204)
         self.assertEqual(self.outcome(upload)["state"], "done")
+
+    def counted(self, studio, name):
+        token = self.cluster.run("token", "monitor", "--admin").stdout.strip()
+        return int(re.search(rf"(?m)^convoy_{name}_total\S* (\d+)", ask(studio.admin, token, "GET", "/metrics").body.decode())[1])
+
+    def restart_with_ffprobe(self, script):
+        stand_in = self.folder / f"ffprobe-{self.course}"
+        stand_in.write_text(f"#!/bin/sh\n{script}\n")
+        stand_in.chmod(0o755)
+        launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" /usr/bin/ffprobe && exec "$@"', stand_in]
+        if subprocess.run([*launcher, "true"]).returncode != 0:
+            self.skipTest("this user may not mount")
+        self.restart(launcher=launcher)
+
+    def test_a_studio_without_ffmpeg_fails_no_upload(self):
+        self.restart_with_ffprobe("exit 127")
+        upload = self.upload(self.video)
+        wait_until("three attempts", lambda: self.counted(self.studio, "failed_conversions") >= 3)
+        self.assertEqual(self.outcome(upload, ["waiting", "failed"])["state"], "waiting")
+        self.start_studio("b")
+        self.assertEqual(self.outcome(upload)["state"], "done")
+
+    def test_a_killed_ffprobe_is_not_the_files_fault(self):
+        self.restart_with_ffprobe("exit 255")  # As after a signal.
+        upload = self.upload(self.video)
+        wait_until("an attempt", lambda: self.counted(self.studio, "failed_conversions") or self.ask("GET", upload).json["state"] == "failed")
+        self.restart()
+        self.assertEqual(self.outcome(upload)["state"], "done")
+
+    def test_a_studio_leaves_a_job_to_its_living_twin(self):
+        twin = self.start_studio("a")
+        self.studio, first = twin, self.studio
+        self.lecture()
+        twin.send_signal(signal.SIGSTOP)
+        self.studio = first
+        before = self.counted(first, "conversions")
+        upload = self.upload(self.record("-f lavfi -i sine -t 300 -f flac"))
+        self.outcome(upload, ["converting", "done"])
+        twin.send_signal(signal.SIGCONT)
+        self.assertEqual((self.outcome(upload)["state"], self.counted(first, "conversions")), ("done", before + 1))
 
     def test_only_the_courses_teachers_get_through_any_route(self):
         lecture = self.lecture()

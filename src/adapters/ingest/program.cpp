@@ -6,11 +6,13 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 #include <memory>
 #include <system_error>
 
+#include "adapters/ingest/machine_fault.h"
 #include "base/core/child_process.h"
 
 namespace convoy::media {
@@ -40,6 +42,14 @@ pid_t spawn(std::string name, std::vector<std::string> arguments, int output, in
   ::_exit(kCannotExecute);
 }
 
+// A crash, unlike these, may be the input's doing.
+bool was_killed(int status) {
+  constexpr int kFfmpegGotSignal = 255;
+  if (!WIFSIGNALED(status)) return WEXITSTATUS(status) == kFfmpegGotSignal;
+  constexpr std::array kCrashes{SIGSEGV, SIGABRT, SIGFPE, SIGILL, SIGBUS};
+  return std::ranges::count(kCrashes, WTERMSIG(status)) == 0;
+}
+
 }  // namespace
 
 ProgramResult run_program(const std::string& name, const std::vector<std::string>& arguments,
@@ -64,8 +74,9 @@ ProgramResult run_program(const std::string& name, const std::vector<std::string
   int status = 0;
   const bool succeeded = ::waitpid(child, &status, 0) == child && status == 0;
   if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotExecute) {
-    throw std::runtime_error(fmt::format("cannot run {} (is FFmpeg installed?)", name));
+    throw MachineFault(fmt::format("cannot run {} (is FFmpeg installed?)", name));
   }
+  if (was_killed(status)) throw Killed(name + " was killed, perhaps for want of memory");
 
   std::fseek(errors.get(), 0, SEEK_END);
   std::string messages(std::min<std::size_t>(std::ftell(errors.get()), kMaxMessageBytes), '\0');

@@ -13,7 +13,7 @@ struct ProgramResult {
 };
 
 // Runs a program found on PATH, with no shell, and passes each line of its output to `on_line`.
-// It dies with this process. Throws if it is not installed.
+// It dies with this process. Throws MachineFault if it is not installed, or is killed.
 ProgramResult run_program(const std::string& name, const std::vector<std::string>& arguments,
                           const std::function<void(std::string_view)>& on_line = {});
 

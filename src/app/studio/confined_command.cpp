@@ -3,6 +3,7 @@
 #include "adapters/ingest/captions.h"
 #include "adapters/ingest/copying.h"
 #include "adapters/ingest/ingest.h"
+#include "adapters/ingest/machine_fault.h"
 #include "adapters/media/media_folder.h"
 #include "adapters/sandbox/confine.h"
 #include "app/cli/command.h"
@@ -31,7 +32,11 @@ void say(std::string line) {
 
 media::Warnings carry_out(const Task& task) {
   const std::filesystem::path folder = task.folder;
-  sandbox::confine_to(folder, task.memory_mib << 20);
+  try {
+    sandbox::confine_to(folder, task.memory_mib << 20);
+  } catch (const std::exception& error) {
+    throw media::MachineFault(error.what());
+  }
   const auto input = folder / Workshop::kInput;
   const auto output = folder / Workshop::kOutput;
   media::Warnings warnings;
@@ -72,10 +77,14 @@ Command::Action define(CLI::App& app) {
       for (const std::string& warning : carry_out(*task)) say("warning " + warning);
       say("done");
       return 0;
+    } catch (const media::Killed& error) {
+      say(std::string("killed ") + error.what());
+    } catch (const media::MachineFault& error) {
+      say(std::string("unfit ") + error.what());
     } catch (const std::exception& error) {
       say(std::string("error ") + error.what());
-      return 2;
     }
+    return 2;
   };
 }
 

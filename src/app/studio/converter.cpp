@@ -5,6 +5,7 @@
 #include <random>
 #include <utility>
 
+#include "adapters/ingest/machine_fault.h"
 #include "adapters/uploads/deletions.h"
 #include "app/studio/findings.h"
 #include "app/studio/rest.h"
@@ -17,6 +18,7 @@ using State = uploads::Upload::State;
 
 constexpr Duration kBeatEvery = 1s;
 constexpr Duration kAbandonedAfter = 15s;
+constexpr Duration kLongestPause = 5min;
 constexpr std::uint32_t kMostFailures = 3;
 
 }  // namespace
@@ -47,8 +49,7 @@ void Converter::work(const std::stop_token& stop) {
       const auto upload = claim_next();
       failing = false;
       if (upload) {
-        // After a failure, another studio gets time to take the upload.
-        if (!attempt(*upload, stop)) rest(stop, 2 * kLookEvery);
+        attempt(*upload, stop);
         continue;
       }
     } catch (const std::exception& error) {
@@ -62,7 +63,6 @@ void Converter::work(const std::stop_token& stop) {
 
 // By this machine's clock alone.
 bool Converter::is_abandoned(const Upload& upload) {
-  if (upload.claim.starts_with(studio_) && !upload.claim.starts_with(run_)) return true;
   const Seen now{upload.beat, std::chrono::steady_clock::now()};
   Seen& seen = seen_.try_emplace(upload.claim, now).first->second;
   if (seen.beat != now.beat) seen = now;
@@ -75,9 +75,21 @@ std::optional<uploads::Upload> Converter::claim_next() {
   std::erase_if(seen_, [&](const auto& seen) {
     return std::ranges::count(all, seen.first, &Upload::claim) == 0;
   });
+  std::erase_if(pauses_, [&](const auto& pause) {
+    const auto upload = std::ranges::find(all, pause.first, &Upload::id);
+    return upload == all.end() || !upload->pending();
+  });
+  if (!claims_at_start_) {
+    claims_at_start_.emplace();
+    for (const Upload& listed : all) claims_at_start_->insert(listed.claim);
+  }
   for (const Upload& listed : all) {
+    const auto pause = pauses_.find(listed.id);
+    if (pause != pauses_.end() && std::chrono::steady_clock::now() < pause->second.end) continue;
+    // A later claim under this name is that of a living twin.
+    const bool predecessors = listed.claim.starts_with(studio_) && claims_at_start_->contains(listed.claim);
     if (listed.state != State::kWaiting &&
-        (listed.state != State::kConverting || !is_abandoned(listed)))
+        (listed.state != State::kConverting || !(predecessors || is_abandoned(listed))))
       continue;
     const std::string claim = run_ + std::to_string(++claims_);
     auto upload = uploads_.change(listed.id, [&](Upload& latest) {
@@ -104,7 +116,7 @@ bool Converter::change_own(const Upload& claimed, const std::function<void(Uploa
   return upload && own;
 }
 
-bool Converter::attempt(const Upload& upload, const std::stop_token& stop) {
+void Converter::attempt(const Upload& upload, const std::stop_token& stop) {
   std::stop_source ended;
   const std::stop_callback on_stop(stop, [&] { ended.request_stop(); });
   std::atomic<double> progress = 0;
@@ -121,35 +133,61 @@ bool Converter::attempt(const Upload& upload, const std::stop_token& stop) {
       }
     }
   });
-  std::optional<std::string> problem;
+  std::optional<Failure> failure;
   LectureId made = 0;
   ++converting_;
   try {
     made = lecture_made_of(upload);
     if (made == 0) convert(upload, ended.get_token(), progress);
-  } catch (const Unconvertible& error) {
-    problem = error.what();
-  } catch (const std::exception& error) {
-    spdlog::error("cannot store upload {}: {}", upload.id, error.what());
-    problem = "the server could not store it";
+  } catch (const std::exception&) {
+    failure = failure_of(upload);
   }
   --converting_;
-  if (!problem || ended.stop_requested()) {
-    change_own(upload, [&](Upload& own) {
-      own.state = problem ? State::kWaiting : State::kDone;
-      own.problem.clear();
-      if (made != 0) own.lecture = made;
-    });
-    return true;
-  }
-  const bool files_fault = kind_of(*problem) != "other";
-  if (!files_fault) ++failures_;
-  spdlog::warn("upload {} was not converted: {:?}", upload.id, *problem);
+  if (failure && !ended.stop_requested()) return give_back(upload, *failure);
   change_own(upload, [&](Upload& own) {
-    own.problem = *problem;
-    own.state = files_fault || ++own.failures >= kMostFailures ? State::kFailed : State::kWaiting;
+    own.state = failure ? State::kWaiting : State::kDone;
+    own.problem.clear();
+    if (made != 0) own.lecture = made;
   });
-  return files_fault;
+}
+
+Converter::Failure Converter::failure_of(const Upload& upload) {
+  const auto unstored = [&](Failure::Fault fault, const std::exception& error) {
+    spdlog::error("cannot store upload {}: {}", upload.id, error.what());
+    return Failure{fault, "the server could not store it"};
+  };
+  try {
+    throw;
+  } catch (const Unconvertible& error) {
+    return {kind_of(error.what()) == "other" ? Failure::Fault::kUnclear : Failure::Fault::kFile, error.what()};
+  } catch (const media::Killed& error) {
+    return {Failure::Fault::kUnclear, error.what()};
+  } catch (const media::MachineFault& error) {
+    return {Failure::Fault::kStudio, error.what()};
+  } catch (const s3::Unavailable& error) {
+    return unstored(Failure::Fault::kStudio, error);
+  } catch (const std::system_error& error) {
+    return unstored(Failure::Fault::kStudio, error);
+  } catch (const std::exception& error) {
+    return unstored(Failure::Fault::kUnclear, error);
+  }
+}
+
+void Converter::give_back(const Upload& upload, const Failure& failure) {
+  spdlog::warn("upload {} was not converted: {:?}", upload.id, failure.problem);
+  const bool files_fault = failure.fault == Failure::Fault::kFile;
+  if (!files_fault) {
+    ++failures_;
+    const std::scoped_lock lock(claiming_);
+    Pause& pause = pauses_[upload.id];
+    pause.length = std::clamp(2 * pause.length, 2 * kLookEvery, kLongestPause);
+    pause.end = std::chrono::steady_clock::now() + pause.length;
+  }
+  change_own(upload, [&](Upload& own) {
+    own.problem = failure.problem;
+    if (failure.fault == Failure::Fault::kUnclear) ++own.failures;
+    own.state = files_fault || own.failures >= kMostFailures ? State::kFailed : State::kWaiting;
+  });
 }
 
 void Converter::convert(const Upload& upload, const std::stop_token& stop,

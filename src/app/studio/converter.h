@@ -5,6 +5,7 @@
 
 #include "adapters/uploads/uploads.h"
 #include "app/studio/shelves.h"
+#include "base/core/time.h"
 
 namespace convoy::studio {
 
@@ -30,11 +31,25 @@ class Converter {
     std::chrono::steady_clock::time_point since;
   };
 
+  struct Failure {
+    // An upload fails for its file's fault, or after a few that are unclear, and never for a studio's.
+    enum class Fault : std::uint8_t { kFile, kUnclear, kStudio };
+    Fault fault;
+    std::string problem;
+  };
+  // After a failure, an upload is left to other studios for ever longer.
+  struct Pause {
+    Duration length{};
+    std::chrono::steady_clock::time_point end;
+  };
+
   void work(const std::stop_token& stop);
   std::optional<Upload> claim_next();
   bool is_abandoned(const Upload& upload);
-  // False after a failure that may be this machine's.
-  bool attempt(const Upload& upload, const std::stop_token& stop);
+  void attempt(const Upload& upload, const std::stop_token& stop);
+  // Of the exception that is being handled.
+  static Failure failure_of(const Upload& upload);
+  void give_back(const Upload& upload, const Failure& failure);
   void convert(const Upload& upload, const std::stop_token& stop, std::atomic<double>& progress);
   // 0 if it has not become one.
   LectureId lecture_made_of(const Upload& upload) const;
@@ -50,6 +65,8 @@ class Converter {
   Shelves& shelves_;
   std::mutex claiming_;
   std::map<std::string, Seen> seen_;
+  std::optional<std::set<std::string>> claims_at_start_;
+  std::map<std::string, Pause> pauses_;
   std::uint64_t claims_ = 0;
   std::mutex resting_;
   std::condition_variable_any woken_;

@@ -1,5 +1,6 @@
 #include "app/studio/workshop.h"
 
+#include "adapters/ingest/machine_fault.h"
 #include "adapters/media/media_folder.h"
 #include "adapters/sandbox/watched_run.h"
 #include "app/studio/disk_room.h"
@@ -27,7 +28,7 @@ void require_small(const fs::path& file) {
 
 void Workshop::require_room() const {
   std::error_code changing;
-  if (fs::space(folder_.path(), changing).available < kBytesLeftFree) throw Unconvertible(kNoRoom);
+  if (fs::space(folder_.path(), changing).available < kBytesLeftFree) throw media::MachineFault(kNoRoom);
   std::ptrdiff_t files = 0;
   for (fs::recursive_directory_iterator at(folder_.path(), changing); at != end(at);
        at.increment(changing)) {
@@ -42,13 +43,15 @@ void Workshop::run(const std::vector<std::string>& task, Duration longest,
   std::vector<std::string> command{"/proc/self/exe", "confined", folder_.path(),
                                    std::to_string(memory_mib_)};
   command.insert(command.end(), task.begin(), task.end());
-  std::optional<std::string> problem = "its conversion broke off, perhaps for want of memory";
+  bool done = false;
   const auto ending = sandbox::run_watched(
       std::move(command), {longest, kLongestWithoutProgress}, stop,
       [&](std::string_view line) {
         const std::string text(line.substr(line.find(' ') + 1, kLongestMessage));
-        if (line == "done") problem.reset();
-        if (line.starts_with("error ")) problem = text;
+        if (line == "done") done = true;
+        if (line.starts_with("error ")) throw Unconvertible(text);
+        if (line.starts_with("killed ")) throw media::Killed(text);
+        if (line.starts_with("unfit ")) throw media::MachineFault(text);
         if (line.starts_with("warning ") && warnings_.size() < kMostWarnings)
           warnings_.push_back(text);
         if (line.starts_with("thousandths ") && progress)
@@ -56,7 +59,7 @@ void Workshop::run(const std::vector<std::string>& task, Duration longest,
       },
       check);
   if (ending == sandbox::Ending::kOutOfTime) throw Unconvertible(kOutOfTime);
-  if (problem) throw Unconvertible(*problem);
+  if (!done) throw media::Killed("its conversion broke off, perhaps for want of memory");
 }
 
 media::Lecture Workshop::make_lecture(const media::Storage::Draft& draft,

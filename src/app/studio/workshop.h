@@ -12,7 +12,7 @@ class Unconvertible : public std::runtime_error {
 };
 
 // A folder in which a confined process, `convoy confined`, reads one file that a teacher sent.
-// Only that process ever parses it. Each method throws Unconvertible.
+// Only that process ever parses it. Each method throws Unconvertible, or media::MachineFault.
 class Workshop {
  public:
   static constexpr const char* kInput = "input";

@@ -6,13 +6,21 @@
 #include <array>
 #include <csignal>
 
+#include "adapters/ingest/machine_fault.h"
+
 namespace convoy::media {
 namespace {
 
 TEST(Program, ThatIsMissingIsNamed) {
   EXPECT_THAT([] { run_program("convoy-no-such-program", {}); },
-              ::testing::ThrowsMessage<std::runtime_error>(
+              ::testing::ThrowsMessage<MachineFault>(
                   ::testing::HasSubstr("cannot run convoy-no-such-program")));
+}
+
+TEST(Program, ThatIsKilledHasNotRefusedItsInput) {
+  for (const char* script : {"kill -KILL $$", "exit 255"})
+    EXPECT_THROW(run_program("sh", {"-c", script}), Killed);
+  EXPECT_FALSE(run_program("sh", {"-c", "exit 1"}).succeeded);
 }
 
 // The program inherits one end of a pipe, and writes to it only if it lives on.

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <stdexcept>
+
+namespace convoy::media {
+
+// A failure that says nothing of the file. It is no runtime_error, as ingest takes those for a
+// track's faults, and goes on without the track.
+class MachineFault : public std::exception {
+ public:
+  explicit MachineFault(const std::string& message) : message_(message) {}
+  const char* what() const noexcept override { return message_.what(); }
+
+ private:
+  std::runtime_error message_;  // Unlike a string, it is copied without throwing.
+};
+
+// It may happen each time, if the work needs more memory than the machine allows.
+class Killed : public MachineFault {
+  using MachineFault::MachineFault;
+};
+
+}  // namespace convoy::media
