@@ -24,11 +24,13 @@ from store import Cluster, Distance, Meddler, Store, wait_until
 
 CONVOY, WEED = (str(Path(name).resolve()) for name in sys.argv[1:3])
 # The studio asks these on a timer, whatever happens to lectures.
-STUDIO_LISTINGS = tuple(f"GET ?list-type=2&prefix={folder}%2F" for folder in ("waits", "deletions", "uploads", "viewings", "figures"))
+STUDIO_LISTINGS = tuple(f"GET ?list-type=2&prefix={folder}%2F" for folder in ("deletions", "uploads", "viewings", "figures"))
 FORMAT_1 = Path(__file__).parent.parent / "adapters/media/format-1"
 FORMAT_2 = FORMAT_1.with_name("format-2")
 COURSES = FORMAT_1.with_name("format-2-courses")
 RELEASE_040 = FORMAT_1.with_name("folder-0.4.0")
+UPLOAD = "a" * 32
+ORIGINAL = f"originals/{UPLOAD}/{0:013}"
 LATER = "2999-01-01T00:00:00Z"
 NO_SUCH_KEY = 404, b"<Error><Code>NoSuchKey</Code></Error>"
 
@@ -325,7 +327,67 @@ class BucketTest(unittest.TestCase):
         self.assertEqual(cluster.run("lectures", "copy", old).stderr, "")
         cluster.run("lectures", "edit", 100000, "--release", "2999-01-01T00:00Z", "--media", old)
         cluster.run("lectures", "remove", 100001, "--media", old)
-        self.assertRegex(cluster.run("lectures", "copy", old).stderr, "(?s)100001 was removed.*100000 differs")
+        result = cluster.run("lectures", "copy", old, check=False)
+        self.assertRegex(result.stderr, "(?s)100001 was removed.*100000: it differs")
+        self.assertEqual(result.returncode, 2)
+
+    def studios_folder(self, objects):
+        """Its one lecture came of the upload UPLOAD."""
+        old, recording = self.folder / "old", Path(self.recording("a", 1))
+        self.cluster.run("ingest", recording, "--media", old)
+        rewrite(old / "lectures/100000/lecture.json", original=UPLOAD)
+        for key, content in {ORIGINAL: recording.read_bytes(), **objects}.items():
+            (old / key).parent.mkdir(parents=True, exist_ok=True)
+            (old / key).write_bytes(content)
+        return old
+
+    def test_a_copy_brings_all_that_studios_keep_and_fails_if_any_stays_behind(self):
+        record = dict.fromkeys(("course", "course_title", "filename", "title", "claim", "problem"), "")
+        record |= dict.fromkeys(("release", "created", "changed", "beat", "progress", "failures", "lecture"), 0)
+        record |= {"id": "b" * 32, "state": "waiting", "length": 1, "offset": 1, "warnings": []}
+        keys = ["figures/100000", "viewings/07/500000", "viewings/new/1.1", "visits/1", f"originals/{record['id']}/{0:013}"]
+        objects = {**dict.fromkeys(keys, b"1"), f"uploads/{record['id']}": json.dumps(record).encode()}
+        old = self.studios_folder(objects)
+        self.cluster.run("lectures", "copy", old)
+        self.assertEqual({key: self.store.request("GET", f"lectures/{key}").stdout.encode() for key in objects}, objects)
+        (old / keys[0]).write_text("2")
+        self.store.request("DELETE", f"lectures/{keys[1]}")
+        self.cluster.run("lectures", "copy", old)
+        self.assertEqual([self.store.request("GET", f"lectures/{key}").stdout for key in keys[:2]], ["2", ""])
+        (old / keys[0]).write_text("3")
+        self.store.request("PUT", f"lectures/{keys[0]}", "--data", "4")
+        result = self.cluster.run("lectures", "copy", old, check=False)
+        self.assertEqual((result.returncode, keys[0] in result.stderr), (2, True))
+
+    def test_a_copy_checks_an_original_and_revives_none(self):
+        old = self.studios_folder({})
+        whole = (old / ORIGINAL).read_bytes()
+        (old / ORIGINAL).write_bytes(whole[::-1])
+        self.assertIn("original of lecture 100000: it is damaged", self.cluster.run("lectures", "copy", old, check=False).stderr)
+        (old / ORIGINAL).write_bytes(whole)
+        self.store.request("PUT", f"lectures/{ORIGINAL}", "--data", "as an earlier release copied it")
+        self.cluster.run("lectures", "copy", old)
+        self.cluster.run("lectures", "original", 100000, self.folder / "original")
+        self.cluster.run("lectures", "remove", 100000)
+        self.cluster.run("lectures", "copy", old)
+        self.assertEqual(self.store.keys("originals/"), [])
+
+    def test_a_copy_brings_what_is_published_meanwhile(self):
+        old = self.studios_folder({})
+        publish = first("PUT originals/", lambda: self.cluster.run("ingest", self.recording("b", 2), "--media", old) and None)
+        self.cluster.run("lectures", "copy", old, via=self.meddler(publish))
+        self.assertEqual(self.ids(), [100000, 100001])
+
+    def test_a_second_copy_brings_any_edit_and_undoes_none(self):
+        cluster, old = self.cluster, self.folder / "old"
+        cluster.run("ingest", self.recording("a", 1), "--course", "a", "--course", "b", "--media", old)
+        for owner in "aba":
+            cluster.run("lectures", "edit", 100000, "--owner", owner, "--media", old)
+            cluster.run("lectures", "copy", old)
+            self.assertEqual(self.description()["owner"], owner)
+        cluster.run("lectures", "edit", 100000, "--title", "Here")
+        cluster.run("lectures", "edit", 100000, "--title", "There", "--media", old)
+        self.assertEqual((cluster.run("lectures", "copy", old, check=False).returncode, self.description()["title"]), (2, "Here"))
 
     def test_an_object_that_the_store_cannot_give_costs_one_lecture_at_most(self):
         self.cluster.run("lectures", "copy", COURSES)
@@ -754,7 +816,7 @@ class BucketTest(unittest.TestCase):
         cluster.run("lectures", "edit", 100298, "--title", "After")
         cluster.run("lectures", "remove", 100299)
         wait_until("the edge knows", lambda: self.titles_at_the_edge()[0] == "After")
-        seen = {line for line in way.seen if not line.startswith((*STUDIO_LISTINGS, "GET waits/"))}
+        seen = {line for line in way.seen if not line.startswith((*STUDIO_LISTINGS, "GET waits/", "GET ?list-type=2&prefix=waits"))}
         self.assertEqual(seen, {"GET changed", "GET descriptions/100298", "GET descriptions/100299", "GET ids/100299"})
         self.assertGreater(cluster.play([(0, "ana", 100000, 0)], until=3)["frames_checked"], 29)
 

@@ -255,7 +255,10 @@ class InAFolder(unittest.TestCase):
         stand_in = self.folder / f"ffprobe-{self.course}"
         stand_in.write_text(f"#!/bin/sh\n{script}\n")
         stand_in.chmod(0o755)
-        launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" /usr/bin/ffprobe && exec "$@"', stand_in]
+        self.restart_with_mount(f"--bind {stand_in} /usr/bin/ffprobe")
+
+    def restart_with_mount(self, arguments):
+        launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", f'mount {arguments} && exec "$@"', "sh"]
         if subprocess.run([*launcher, "true"]).returncode != 0:
             self.skipTest("this user may not mount")
         self.restart(launcher=launcher)
@@ -507,6 +510,16 @@ class InABucket(InAFolder):
             self.restart()
         return way
 
+    def test_a_studio_without_room_fails_no_upload(self):
+        self.restart(conversions=0)
+        upload, folder = self.upload(self.video), self.folder / "tiny"
+        folder.mkdir()
+        with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder)):
+            self.restart_with_mount(f"-t tmpfs -o size=200m none {folder}")
+        wait_until("an attempt", lambda: self.counted(self.studio, "failed_conversions") or self.ask("GET", upload).json["state"] == "failed")
+        self.start_studio("b")
+        self.assertEqual(self.outcome(upload)["state"], "done")
+
     def test_an_upload_is_not_denied_while_reads_lag(self):
         upload, misses = self.create(4).getheader("Location"), [(404, b"<Error><Code>NoSuchKey</Code></Error>")] * 3
         self.meddle(lambda request: None).fault = lambda request: misses.pop() if misses and request.line == f"GET {upload[4:]}" else None
@@ -525,10 +538,10 @@ class InABucket(InAFolder):
         claims = []
 
         def fault(request):
-            if request.line.startswith("PUT lectures/") and not claims:
+            if request.line.startswith("PUT lectures/"):
                 claims.append(f"GET ids/{request.line.split('/')[1]}")
-                return 403
-            return 500 if request.line in claims else None
+                return 403 if len(claims) == 1 else None
+            return 500 if [request.line] == claims else None
 
         self.meddle(fault)
         lecture = self.outcome(self.upload(self.video))["lecture"]

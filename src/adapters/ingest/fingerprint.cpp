@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "base/core/file.h"
 
 namespace convoy::media {
@@ -25,22 +27,32 @@ std::string hash_samples(const File& bytes, std::uint64_t size) {
   return fmt::format("{}-{:016x}", size, hash);
 }
 
+std::string hash_all(const ReadBytes& read) {
+  XXH3_state_t state{};
+  XXH3_128bits_reset(&state);
+  read([&](std::string_view bytes) { XXH3_128bits_update(&state, bytes.data(), bytes.size()); });
+  const XXH128_hash_t hash = XXH3_128bits_digest(&state);
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
 }  // namespace
+
+bool are_bytes_of(const std::vector<std::string>& digests, const ReadBytes& read) {
+  return std::ranges::any_of(digests, [hash = hash_all(read)](const std::string& digest) {
+    return digest.find(hash) != std::string::npos;
+  });
+}
 
 Fingerprint Fingerprint::of(const fs::path& file) {
   require_recording(file);
   const File bytes(file, O_RDONLY);
   const std::uint64_t size = fs::file_size(file);
-  XXH3_state_t state{};
-  XXH3_128bits_reset(&state);
-  for (std::uint64_t offset = 0; offset < size; offset += kReadBytes) {
-    const std::string chunk = bytes.read(offset, std::min(kReadBytes, size - offset));
-    XXH3_128bits_update(&state, chunk.data(), chunk.size());
-  }
-  const XXH128_hash_t hash = XXH3_128bits_digest(&state);
+  const std::string hash = hash_all([&](const auto& take) {
+    for (std::uint64_t offset = 0; offset < size; offset += kReadBytes)
+      take(bytes.read(offset, std::min(kReadBytes, size - offset)));
+  });
   const std::string samples = hash_samples(bytes, size);
-  return {samples, fmt::format("{}-{:016x}{:016x}", samples, hash.high64, hash.low64),
-          size <= kSamples * kSampleBytes};
+  return {samples, samples + "-" + hash, size <= kSamples * kSampleBytes};
 }
 
 std::string Fingerprint::samples_of(const fs::path& file) {

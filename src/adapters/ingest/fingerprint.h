@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
+#include <vector>
 
 namespace convoy::media {
 
@@ -26,6 +28,11 @@ struct Fingerprint {
     return source == digest || source == unordered() || (all_sampled && source == samples);
   }
 };
+
+// Passes a file's bytes to its argument, in order.
+using ReadBytes = std::function<void(const std::function<void(std::string_view)>&)>;
+// Whether they have the hash of one of these digests.
+bool are_bytes_of(const std::vector<std::string>& digests, const ReadBytes& read);
 
 // Throws, with a reason for the operator, unless it is an ordinary file.
 void require_recording(const std::filesystem::path& file);

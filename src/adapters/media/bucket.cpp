@@ -72,10 +72,22 @@ void check_files(const MediaFolder& folder, const Lecture& lecture) {
   }
 }
 
-// What students and their tokens go by.
-bool described_alike(const Lecture& one, const Lecture& other) {
-  return one.title == other.title && one.courses == other.courses && one.release == other.release &&
-         one.listings == other.listings && one.cut() == other.cut() && one.files() == other.files();
+// All but its history.
+std::string content_of(Lecture lecture) {
+  lecture.edits.clear();
+  lecture.edition = {};
+  lecture.revision = 0;
+  return encode(lecture);
+}
+
+bool descends_from(const Lecture& later, const Lecture& earlier) {
+  return !earlier.edits.empty() && std::ranges::count(later.edits, earlier.edits.back()) != 0;
+}
+
+// It keeps its edition, which nodes know from the folder. Further `edits` are made in the bucket.
+Lecture as_copied(Lecture lecture) {
+  if (!lecture.edits.empty()) lecture.edits = {lecture.edits.back()};
+  return lecture;
 }
 
 }  // namespace
@@ -471,17 +483,20 @@ void Bucket::copy_from(const MediaFolder& folder,
     writer_.put(kRemovalNotes + removal_note(id, source), "");
     if (present.contains(id) && claim_of(id) == kCopied) outliving.insert(id);
   }
-  for (const LectureId id : outliving) {
-    spdlog::warn("lecture {} was removed from the folder, but stays in the bucket", id);
-  }
-  std::vector<LectureId> left;
   std::vector<std::string> problems;
+  std::ranges::transform(outliving, std::back_inserter(problems), [](LectureId id) {
+    return fmt::format(
+        "lecture {0} was removed from the folder, but stays in the bucket until `convoy lectures "
+        "remove {0}`",
+        id);
+  });
+  std::vector<LectureId> left;
   for (const LectureId id : folder.list()) {
     try {
       if (!carry_over(folder, id, present.contains(id), copied)) left.push_back(id);
     } catch (const s3::Unavailable& error) {
       problems.push_back(fmt::format("stopped at lecture {}: {}", id, error.what()));
-      break;
+      throw std::runtime_error(fmt::format("{}", fmt::join(problems, "\n")));
     } catch (const std::exception& error) {
       problems.push_back(fmt::format("cannot copy lecture {}: {}", id, error.what()));
     }
@@ -493,15 +508,16 @@ void Bucket::copy_from(const MediaFolder& folder,
         "recording's. Copy to an empty bucket, or ingest those lectures again",
         fmt::join(left, ", "), name()));
   }
-  if (!problems.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(problems, "\n")));
+  if (!problems.empty()) throw LeftOut(fmt::format("{}", fmt::join(problems, "\n")));
 }
 
 bool Bucket::carry_over(const MediaFolder& folder, LectureId id, bool present,
                         const std::function<void(const Lecture&)>& copied) const {
   const Lecture lecture = folder.describe(id);
   std::optional<Lecture> stored;
+  std::optional<std::string> tag;
   try {
-    if (present) stored = describe_with_stamp(id).first;
+    if (present) std::tie(stored, tag) = describe_with_stamp(id);
   } catch (const Damaged& error) {
     throw std::runtime_error(
         fmt::format("cannot read lecture {} in {}: {}", id, name(), error.what()));
@@ -511,9 +527,7 @@ bool Bucket::carry_over(const MediaFolder& folder, LectureId id, bool present,
   if (!claim_for_copy(lecture)) return false;
   if (removed) return true;
   if (stored) {
-    if (!described_alike(lecture, *stored)) {
-      spdlog::warn("lecture {} differs from the folder's, and stays as it is in the bucket", id);
-    }
+    if (catch_up(folder, lecture, *stored, tag)) copied(lecture);
     return true;
   }
   if (!copy(folder.path_of(id), lecture)) return claim_for_copy(lecture);  // Another was first.
@@ -521,12 +535,34 @@ bool Bucket::carry_over(const MediaFolder& folder, LectureId id, bool present,
   return true;
 }
 
+bool Bucket::catch_up(const MediaFolder& folder, const Lecture& lecture, const Lecture& stored,
+                      const std::optional<std::string>& tag) const {
+  const LectureId id = lecture.id;
+  const bool behind = descends_from(lecture, stored) && !descends_from(stored, lecture);
+  if (!behind && content_of(lecture) == content_of(stored)) return false;
+  if (lecture.edits.empty() || descends_from(stored, lecture)) {
+    spdlog::warn("lecture {} differs from the folder's, and stays as it is in the bucket", id);
+    return false;
+  }
+  if (behind) {
+    check_files(folder, lecture);
+    for (const std::string& file : lecture.files()) {
+      if (!stored.files().contains(file))
+        writer_.upload(file_key(id, file), folder.path_of(id) / file);
+    }
+  }
+  if (!behind || !commit(id, tag, [&](EditionNumber) { return as_copied(lecture); })) {
+    throw std::runtime_error(
+        "it differs from the folder's, and may have changed in both; make the folder's changes in "
+        "the bucket too");
+  }
+  discard(id, stored.files(), lecture.files());
+  return true;
+}
+
 bool Bucket::copy(const std::filesystem::path& files, const Lecture& lecture) const {
   const LectureId id = lecture.id;
-  // It keeps its edition, which nodes know from the folder. Further `edits` are made here.
-  Lecture first = lecture;
-  if (!first.edits.empty()) first.edits = {lecture.edits.back()};
-  const bool created = create(files, lecture, [&](EditionNumber) { return first; });
+  const bool created = create(files, lecture, [&](EditionNumber) { return as_copied(lecture); });
   if (created) writer_.put(copy_note_key(id), copy_note(lecture));
   if (claim_of(id) == kRemoved) {
     // The removal may have come between create's look and its write.

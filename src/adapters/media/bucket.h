@@ -33,8 +33,12 @@ class Bucket : public Storage {
   Edition remove(LectureId id) const override;
   EditionNumber begin_generation(EditionNumber known, LectureId taken) const override;
 
-  // Copies the folder's lectures under their ids, and tells of each. Those that were copied before
-  // are left as they are here, or removed. Throws at the end, naming each that it could not copy.
+  // Names each lecture that a copy went past.
+  class LeftOut : public std::runtime_error {
+    using std::runtime_error::runtime_error;
+  };
+  // Copies the folder's lectures under their ids, or their edits since an earlier copy, and tells
+  // of each. Those that were changed or removed here stay so. Throws LeftOut at the end.
   void copy_from(const MediaFolder& folder,
                  const std::function<void(const Lecture&)>& copied) const;
 
@@ -50,6 +54,9 @@ class Bucket : public Storage {
   // One lecture's part of copy_from. False if its id is another lecture's.
   bool carry_over(const MediaFolder& folder, LectureId id, bool present,
                   const std::function<void(const Lecture&)>& copied) const;
+  // For one that was copied before, and is now `stored`. False if the folder has nothing newer.
+  bool catch_up(const MediaFolder& folder, const Lecture& lecture, const Lecture& stored,
+                const std::optional<std::string>& tag) const;
   // Whether the id is, or was, this lecture's. It takes an id that is free.
   bool claim_for_copy(const Lecture& lecture) const;
   // Throws Damaged if the store answers, but cannot give this object.

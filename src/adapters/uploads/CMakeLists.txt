@@ -1,1 +1,2 @@
 convoy_library(uploads convoy_config convoy_core convoy_media convoy_s3)
+target_compile_definitions(convoy_uploads PRIVATE XXH_INLINE_ALL)

@@ -27,10 +27,10 @@ LectureId lecture_of(const std::string& upload, const media::Catalogue& catalogu
 }
 
 bool was_removed(const media::Storage& storage, LectureId id) {
-  // The first also holds for a bucket's claim that cannot be read.
-  return storage.removal_of(id) && std::ranges::any_of(storage.removed(), [&](const auto& note) {
-           return note.second == id;
-         });
+  // The second also holds for a bucket's claim that cannot be read.
+  return std::ranges::any_of(storage.removed(),
+                             [&](const auto& note) { return note.second == id; }) &&
+         storage.removal_of(id);
 }
 
 std::string Deletions::record_for(LectureId id) const try {

@@ -51,6 +51,9 @@ class FolderObjects final : public Objects {
 
   bool put_if(const std::string& key, std::string_view bytes,
               const std::optional<std::string>& tag) const override {
+    if (std::ranges::none_of(kKinds,
+                             [&](const Kind& kind) { return key.starts_with(kind.folder); }))
+      throw std::logic_error(key + " is of no kind that a library holds");
     const bool expected = write_if(storage_, root_ / key, bytes, [&] {
       fs::create_directories((root_ / key).parent_path());
       return content_of(root_ / key) == tag;

@@ -2,18 +2,10 @@
 
 #include "adapters/media/storage.h"
 #include "adapters/s3/client.h"
+#include "adapters/uploads/kinds.h"
 #include "base/config/config.h"
 
 namespace convoy::uploads {
-
-inline constexpr const char* kRecords = "uploads/";
-inline constexpr const char* kOriginals = "originals/";
-inline constexpr const char* kDeletions = "deletions/";
-inline constexpr const char* kWaits = "waits/";
-inline constexpr const char* kFigures = "figures/";
-inline constexpr const char* kViewings = "viewings/";
-inline constexpr const char* kBatches = "viewings/new/";
-inline constexpr const char* kVisits = "visits/";
 
 // What studios keep in the library beside its lectures, by keys such as "uploads/ID". Any number of
 // threads and processes may use it. Every method blocks, and throws on failure.

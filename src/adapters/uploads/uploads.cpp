@@ -166,12 +166,6 @@ std::uint64_t Uploads::copy_original(const std::string& id, const std::filesyste
   });
 }
 
-void Uploads::copy_original(const std::string& id, const Objects& other) const {
-  for_each_part(id, [&](const std::string& key, std::string_view bytes) {
-    other.put_if(key, bytes, std::nullopt);
-  });
-}
-
 void Uploads::delete_original(const std::string& id) const { objects_.remove_all(parts_of(id)); }
 
 void Uploads::delete_record(const std::string& id) const { objects_.remove(kRecords + id); }

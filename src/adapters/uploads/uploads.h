@@ -68,8 +68,10 @@ class Uploads {
   // Into a new file. `on_part` may throw to end it. Returns the length.
   std::uint64_t copy_original(const std::string& id, const std::filesystem::path& file,
                               const std::function<void()>& on_part = {}) const;
-  // Into another library. The parts that are there stay.
-  void copy_original(const std::string& id, const Objects& other) const;
+  // Returns their length.
+  std::uint64_t for_each_part(
+      const std::string& id,
+      const std::function<void(const std::string& key, std::string_view bytes)>& use) const;
   void delete_original(const std::string& id) const;
   void delete_record(const std::string& id) const;
 
@@ -78,11 +80,6 @@ class Uploads {
     std::optional<std::string> tag;
     std::optional<Upload> upload;  // Nothing if it is damaged.
   };
-
-  // Returns their length.
-  std::uint64_t for_each_part(
-      const std::string& id,
-      const std::function<void(const std::string& key, std::string_view bytes)>& use) const;
 
   const Objects& objects_;
   mutable std::mutex mutex_;

@@ -87,7 +87,8 @@ std::optional<uploads::Upload> Converter::claim_next() {
     const auto pause = pauses_.find(listed.id);
     if (pause != pauses_.end() && std::chrono::steady_clock::now() < pause->second.end) continue;
     // A later claim under this name is that of a living twin.
-    const bool predecessors = listed.claim.starts_with(studio_) && claims_at_start_->contains(listed.claim);
+    const bool predecessors =
+        listed.claim.starts_with(studio_) && claims_at_start_->contains(listed.claim);
     if (listed.state != State::kWaiting &&
         (listed.state != State::kConverting || !(predecessors || is_abandoned(listed))))
       continue;
@@ -159,7 +160,8 @@ Converter::Failure Converter::failure_of(const Upload& upload) {
   try {
     throw;
   } catch (const Unconvertible& error) {
-    return {kind_of(error.what()) == "other" ? Failure::Fault::kUnclear : Failure::Fault::kFile, error.what()};
+    return {kind_of(error.what()) == "other" ? Failure::Fault::kUnclear : Failure::Fault::kFile,
+            error.what()};
   } catch (const media::Killed& error) {
     return {Failure::Fault::kUnclear, error.what()};
   } catch (const media::MachineFault& error) {

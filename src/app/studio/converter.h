@@ -32,7 +32,8 @@ class Converter {
   };
 
   struct Failure {
-    // An upload fails for its file's fault, or after a few that are unclear, and never for a studio's.
+    // An upload fails for its file's fault, or after a few that are unclear, and never for a
+    // studio's.
     enum class Fault : std::uint8_t { kFile, kUnclear, kStudio };
     Fault fault;
     std::string problem;

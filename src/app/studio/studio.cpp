@@ -108,9 +108,8 @@ void Studio::keep_sweeping(const std::stop_token& stop) {
   do {
     std::optional<std::string> trouble;
     try {
-      shelves_.look();
-      tend_spare_file(storage_->local_folder());
       sweep_.run();
+      tend_spare_file(storage_->local_folder());
       if (sweeps++ % (1h / kSweepEvery) == 0) visits_.forget_expired();
       waiting_ = std::ranges::count(uploads_.list(), uploads::Upload::State::kWaiting,
                                     &uploads::Upload::state);

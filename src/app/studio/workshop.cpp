@@ -28,7 +28,8 @@ void require_small(const fs::path& file) {
 
 void Workshop::require_room() const {
   std::error_code changing;
-  if (fs::space(folder_.path(), changing).available < kBytesLeftFree) throw media::MachineFault(kNoRoom);
+  if (fs::space(folder_.path(), changing).available < kBytesLeftFree)
+    throw media::MachineFault(kNoRoom);
   std::ptrdiff_t files = 0;
   for (fs::recursive_directory_iterator at(folder_.path(), changing); at != end(at);
        at.increment(changing)) {

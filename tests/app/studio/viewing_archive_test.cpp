@@ -5,7 +5,7 @@
 
 #include "adapters/media/scratch.h"
 #include "app/studio/figure_table.h"
-#include "app/studio/viewing_expiry.h"
+#include "app/studio/viewing_desk.h"
 
 namespace convoy::studio {
 namespace {
@@ -281,6 +281,33 @@ TEST_F(ViewingArchiveTest, AnErasureCoversWhatAFastClockHasDated) {
   receive(unsent);
   archive.file_batches(kNow);
   EXPECT_FALSE(any_file_holds("edge of"));
+}
+
+TEST_F(ViewingArchiveTest, AnErasureReachesWhatAMoveToABucketLeftInTheFolder) {
+  struct Moved : media::MediaFolder {
+    using MediaFolder::MediaFolder;
+    bool remote() const override { return true; }
+  };
+  receive(batch(1));
+  const Moved moved(folder.local_folder());
+  const media::MediaFolder bucket(scratch / "bucket");
+  bucket.create();
+  const WatchedObjects its_objects(bucket);
+  Shelves shelves(moved);
+  viewings::Question question;
+  question.add_erase(1);
+  EXPECT_EQ(ViewingDesk(moved, its_objects, shelves, 14).answer(question).error(), "");
+  EXPECT_FALSE(any_file_holds("edge of 1"));
+}
+
+TEST_F(ViewingArchiveTest, ErasuresAreRepeatedAfterACopy) {
+  archive.erase(1, kNow);
+  objects.put_if("viewings/01/500000", batch(1).SerializeAsString(), std::nullopt);
+  viewings::Batch order;
+  order.set_repeat_erasures(true);
+  receive(order);
+  archive.file_batches(kNow);
+  EXPECT_FALSE(any_file_holds("edge of 1"));
 }
 
 TEST_F(ViewingArchiveTest, FiguresStayWithTheirRecordingAndCourseEvenThoseOfRelease050) {
