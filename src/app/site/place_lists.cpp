@@ -9,8 +9,26 @@
 namespace convoy {
 namespace {
 
-// So much of the allowance may be spent at once.
-constexpr Duration kBurst = 250ms;
+struct Allowance {
+  std::int64_t a_second;
+  Duration burst;  // So much of it may be spent at once.
+
+  // False, at no charge, if it is used up.
+  bool charge(Time now, Time& spent_until, std::size_t count) const {
+    if (spent_until > now + burst) return false;
+    spent_until =
+        std::max(spent_until, now) + Duration(1s) * static_cast<std::int64_t>(count) / a_second;
+    return true;
+  }
+};
+
+constexpr Allowance kOfAll{PlaceLists::kReadsASecond, 250ms};
+// Four pages at once, which is less than the edge's burst.
+constexpr Allowance kOfAStudent{50, 3s};
+
+net::HttpResponse too_many() {
+  return net::text_response(429, "Too many requests at once: try again shortly");
+}
 
 // Empty if the text is anything but ids with commas between them.
 std::set<LectureId> parse_ids(std::string_view text) {
@@ -32,6 +50,15 @@ nlohmann::json latest_place(const PositionRecord& record) {
 
 }  // namespace
 
+bool PlaceLists::charge_student(Time now, const StudentId& student, std::size_t lectures) {
+  if (now >= next_sweep_) {
+    std::erase_if(students_spent_until_, [&](const auto& entry) { return entry.second <= now; });
+    next_sweep_ = now + 1s;
+  }
+  Time& spent_until = students_spent_until_.try_emplace(student, now).first->second;
+  return kOfAStudent.charge(now, spent_until, lectures);
+}
+
 void PlaceLists::answer(Time now, const Grant& grant, net::HttpFields query,
                         const net::HttpReply& reply) {
   std::set<LectureId> ids = parse_ids(query["lectures"]);
@@ -39,12 +66,9 @@ void PlaceLists::answer(Time now, const Grant& grant, net::HttpFields query,
     return reply(
         net::text_response(400, "`lectures` must be 1 to 48 ids, with commas between them"));
   }
-  if (spent_until_ > now + kBurst) {
-    return reply(net::text_response(429, "Too many requests at once: try again shortly"));
-  }
-  spent_until_ =
-      std::max(spent_until_, now) + Duration(1s) * std::ssize(ids) / std::int64_t{kReadsASecond};
+  if (!charge_student(now, grant.student, ids.size())) return reply(too_many());
   std::erase_if(ids, [&](LectureId id) { return refuse_lecture(library_, grant, id).has_value(); });
+  if (!kOfAll.charge(now, spent_until_, ids.size())) return reply(too_many());
   struct Gathered {
     std::size_t awaited;
     nlohmann::json answer{{"places", nlohmann::json::object()}};

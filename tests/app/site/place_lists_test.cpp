@@ -10,9 +10,9 @@ namespace {
 // Lecture 2's shard has no quorum, and nothing is saved in the others.
 class PlaceListsTest : public ::testing::Test, private PositionStore {
  protected:
-  net::HttpResponse get(const std::string& lectures) {
+  net::HttpResponse get(const std::string& lectures, const StudentId& student = "ana") {
     net::HttpResponse answer{.status = 0};
-    lists_.answer(now, {"ana", {{1, 2}}}, {{"lectures", lectures}},
+    lists_.answer(now, {student, {{1, 2}}}, {{"lectures", lectures}},
                   [&](net::HttpResponse given) { answer = std::move(given); });
     for (const auto& [lecture, done] : std::exchange(asked_, {}))
       done(now, {.quorum = lecture != 2});
@@ -49,10 +49,21 @@ TEST_F(PlaceListsTest, RefusesABadList) {
 
 TEST_F(PlaceListsTest, ACrowdGetsNoMoreOfTheStoreThanItsAllowance) {
   int refused = 0;
-  for (const Time end = now + 10s; now < end; now += 1ms)
-    refused += get("1,2").status == 429 ? 1 : 0;
+  for (int student = 0; student < 10'000; ++student, now += 1ms)
+    refused += get("1,2", std::to_string(student)).status == 429 ? 1 : 0;
   EXPECT_NEAR(reads, 10 * PlaceLists::kReadsASecond, 300);
   EXPECT_NEAR(refused, 5000, 150);
+}
+
+TEST_F(PlaceListsTest, OneStudentLeavesTheOthersTheirShare) {
+  for (const char* his : {"1,2", "3,4,5,6"}) {
+    for (int turn = 0; turn < 100; ++turn, now += 100ms) {
+      for (int request = 0; request < 200; ++request) get(his, "mal");
+      ASSERT_EQ(get(his, "mal").status, 429);
+      ASSERT_EQ(get("1").status, 200) << his << " at " << turn;
+    }
+  }
+  EXPECT_EQ(get("1", "mal").status, 200);
 }
 
 }  // namespace
