@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/crc.hpp>
 #include <random>
 
 #include "adapters/ingest/hls.h"
@@ -20,15 +19,6 @@ constexpr std::size_t kBytesBeforeSound = 10;
 // It costs less to keep a smaller one than to refer to it.
 constexpr std::size_t kLeastUnitBytes = 32;
 constexpr std::uint32_t kLeastPieceBytes = 32 << 10;
-
-std::uint32_t texts_of(const Lecture& lecture) {
-  std::string texts;
-  for (const CaptionTrack& track : lecture.captions) texts += track.language + track.file;
-  for (const auto& [frame, title] : lecture.chapters) texts += fmt::format("\n{} {}", frame, title);
-  boost::crc_32_type crc;
-  crc.process_bytes(texts.data(), texts.size());
-  return crc.checksum();
-}
 
 // Both containers have each of a picture's NAL units as it is stored.
 void pass_pictures(const ReadRange& read, const Lecture& lecture, Rendition rendition,
@@ -51,7 +41,7 @@ Copies store_hollow(const ReadRange& read, const Unpacked& unpacked, const fs::p
   const auto& [lecture, folder] = unpacked;
   Copies copies{.file = fmt::format("{:08x}.copies", std::random_device()()),
                 .cut = lecture.cut(),
-                .texts = texts_of(lecture)};
+                .texts = lecture.texts()};
   HollowWriter writer(draft / copies.file);
   auto files = hls_files(lecture);
   files.emplace(kMp4Copy, largest_picture(lecture.recording));
@@ -78,7 +68,8 @@ struct NotDue : std::exception {};
 void keep_if_due(const Storage& storage, const Lecture& lecture, const Storage::Draft& draft,
                  const Copies& copies) try {
   storage.change(lecture.id, draft, [&](Lecture& latest) {
-    const bool fit = latest.downloads == lecture.downloads && latest.cut() == lecture.cut();
+    const bool fit = latest.downloads == lecture.downloads && latest.cut() == lecture.cut() &&
+                     latest.texts() == lecture.texts();
     if (!fit || !copies_are_due(latest)) throw NotDue();
     latest.copies = copies;
   });
@@ -90,7 +81,7 @@ void keep_if_due(const Storage& storage, const Lecture& lecture, const Storage::
 
 bool copies_are_due(const Lecture& lecture) {
   if (!lecture.downloads) return !lecture.copies.file.empty();
-  return !lecture.has_copies() || lecture.copies.texts != texts_of(lecture);
+  return !lecture.has_copies();
 }
 
 void mux_copies(const Unpacked& unpacked) {
@@ -116,6 +107,7 @@ bool update_copies(const Storage& storage, const Lecture& lecture, const fs::pat
     unpacked.write_texts(storage);
     write_hls_texts(unpacked, storage);
     mux();
+    check_hls(unpacked);
     copies = store_hollow(read, unpacked, draft.path());
   }
   keep_if_due(storage, lecture, draft, copies);

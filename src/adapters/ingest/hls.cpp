@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
 namespace convoy::media {
 namespace {
 
@@ -103,6 +105,21 @@ void mux_hls(const Unpacked& unpacked, const std::filesystem::path& mp4) {
   if (recording.sound) add(input_arguments(mp4), 'a', kSound);
   append(arguments, outputs);
   ffmpeg(arguments);
+}
+
+void check_hls(const Unpacked& unpacked) {
+  constexpr std::string_view kRange = "#EXT-X-BYTERANGE:";
+  for (const auto& [name, rendition] : hls_files(unpacked.lecture)) {
+    if (!name.ends_with(".ts")) continue;
+    const std::string playlist = read_file((unpacked.folder / name).replace_extension("m3u8"));
+    std::uint64_t listed = 0;
+    std::istringstream lines(playlist);
+    for (std::string line; std::getline(lines, line);) {
+      if (line.starts_with(kRange)) listed += std::strtoull(&line[kRange.size()], nullptr, 10);
+    }
+    if (!playlist.ends_with("#EXT-X-ENDLIST\n") || listed != file_size(unpacked.folder / name))
+      throw std::runtime_error("FFmpeg wrote only a part of " + name + ". The disk may be full");
+  }
 }
 
 }  // namespace convoy::media

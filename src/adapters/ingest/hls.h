@@ -18,6 +18,8 @@ std::map<std::string, std::optional<Rendition>> hls_files(const Lecture& lecture
 void write_hls_texts(const Unpacked& unpacked, const Storage& storage);
 // The rest. The sound is that of `mp4`.
 void mux_hls(const Unpacked& unpacked, const std::filesystem::path& mp4);
+// Throws unless that wrote every file whole. FFmpeg passes over failed writes of HLS.
+void check_hls(const Unpacked& unpacked);
 
 inline constexpr int kAacBitsPerSecond = 96'000;
 inline constexpr int kSegmentSeconds = 4;

@@ -24,7 +24,7 @@ struct HollowFile {
 struct Copies {
   std::string file;         // It holds them all. Empty if none were made.
   std::uint32_t cut = 0;    // The lecture's when they were made. With another, they are void.
-  std::uint32_t texts = 0;  // Names its captions and chapters of that time.
+  std::uint32_t texts = 0;  // The same for its captions and chapters.
   std::map<std::string, HollowFile> parts;
 };
 

@@ -173,6 +173,17 @@ std::uint32_t Lecture::cut() const {
   return checksum(fmt::format("{} {} {} {}", salt, trim.first, trim.end, binned)) | 1U;
 }
 
+std::uint32_t Lecture::texts() const {
+  std::string all;
+  for (const CaptionTrack& track : captions) all += track.language + track.file;
+  for (const Chapter& each : chapters) all += fmt::format("\n{} {}", each.frame, each.title);
+  return checksum(all);
+}
+
+bool Lecture::has_copies() const {
+  return downloads && !copies.file.empty() && copies.cut == cut() && copies.texts == texts();
+}
+
 bool Lecture::in_course(const std::string& course) const {
   return std::ranges::find(courses, course) != courses.end();
 }

@@ -126,8 +126,10 @@ struct Lecture {
   // Names the frames that may be played, as LectureInfo::recording. So a trim stops the lecture's
   // streams, and makes players look again, just as a replacement does.
   std::uint32_t cut() const;
+  // Names its captions and chapters.
+  std::uint32_t texts() const;
   // Students may download it now.
-  bool has_copies() const { return downloads && !copies.file.empty() && copies.cut == cut(); }
+  bool has_copies() const;
   bool in_course(const std::string& course) const;
   // Numbers it as the description that replaces `before`, in a library of that generation.
   void follow(const Lecture& before, EditionNumber generation);

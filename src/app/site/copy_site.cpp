@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/crc.hpp>
+
 #include "adapters/crypto/crypto.h"
 #include "adapters/media/description.h"
 #include "adapters/media/hollow_files.h"
@@ -39,6 +41,17 @@ HttpResponse later(int status, std::string why) {
   HttpResponse refusal = text_response(status, std::move(why));
   refusal.headers = {{"Retry-After", "10"}};
   return refusal;
+}
+
+// Names the bytes of all its copies.
+std::uint32_t version_of(const media::Copies& copies) {
+  boost::crc_32_type crc;
+  for (const auto& [name, file] : copies.parts) {
+    const std::string entry =
+        fmt::format("{} {} {} {}\n", copies.cut, name, file.bytes, file.checksum);
+    crc.process_bytes(entry.data(), entry.size());
+  }
+  return crc.checksum();
 }
 
 HttpResponse head_of(const media::Lecture& lecture, const std::string& name) {
@@ -98,7 +111,7 @@ HttpResponse CopySite::give_links(std::string_view token, LectureId id) {
   std::string content;
   put(content, expiry);
   put(content, id);
-  put(content, order->lecture->cut());
+  put(content, version_of(order->lecture->copies));
   const std::string folder =
       "copies/" + absl::WebSafeBase64Escape(crypto::encrypt(node_.key, content.append(token))) +
       "/";
@@ -118,14 +131,14 @@ CopySite::Verdict CopySite::judge_link(std::string_view path) const {
   std::string_view rest = *content;
   const auto expiry = take<std::int64_t>(rest);
   const auto id = take<LectureId>(rest);
-  const auto cut = take<std::uint32_t>(rest);
+  const auto version = take<std::uint32_t>(rest);
   if (std::time(nullptr) >= expiry)
     return text_response(410, "This link has expired. The lecture's page gives a new one");
   Verdict verdict = judge(rest, id);
   auto* order = std::get_if<Order>(&verdict);
   if (order == nullptr) return verdict;
-  // A player must not join the pieces of two recordings.
-  if (order->lecture->cut() != cut)
+  // Neither a player nor a resumed download may join the pieces of two files.
+  if (version_of(order->lecture->copies) != version)
     return text_response(410, "The lecture has changed. Its page gives a new link");
   order->name = path.substr(slash + 1);
   if (!order->lecture->copies.parts.contains(order->name))
@@ -149,8 +162,12 @@ void CopySite::serve(const Order& order, const net::HttpRequest& request,
                      const net::HttpReply& reply) {
   const std::uint64_t size = order.file().bytes;
   HttpResponse head = head_of(*order.lecture, order.name);
+  const std::string tag = head.headers.at("ETag");
+  const std::string_view wanted = request.header("if-match");
+  if (!wanted.empty() && wanted != "*" && wanted.find(tag) == std::string_view::npos)
+    return reply(text_response(412, "The file has changed"));
   const std::string_view known = request.header("if-range");
-  const bool unchanged = known.empty() || known == head.headers.at("ETag");
+  const bool unchanged = known.empty() || known == tag;
   const auto asked = unchanged ? parse_range(request.header("range"), size) : std::nullopt;
   const auto [offset, bytes] = asked.value_or(ByteRange{0, size});
   if (bytes == 0) {

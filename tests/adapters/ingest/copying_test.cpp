@@ -98,7 +98,8 @@ TEST_F(CopyingTest, TheyStoreNoPictureAgainAndFollowEachEdit) {
   EXPECT_FALSE(copies_are_due(amend(folder, lecture.id, {.title = "Edited"}).lecture));
 
   lecture = amend(folder, lecture.id, {.captions = {{scratch / "a.vtt", "es"}}}).lecture;
-  EXPECT_TRUE(lecture.has_copies() && copies_are_due(lecture));
+  EXPECT_FALSE(lecture.has_copies());
+  EXPECT_TRUE(copies_are_due(lecture));
   const Lecture shorter = trimmed(lecture, {100, 110});
   EXPECT_FALSE(shorter.has_copies());
   update_copies(folder, lecture);
@@ -119,6 +120,21 @@ TEST_F(CopyingTest, ALectureMayLackThePictureOrTheSound) {
       const fs::path played = make("out", seen ? kGray : "-ac 1 -ar 8000 -f u8", scratch / name);
       EXPECT_NEAR(fs::file_size(played) / (seen ? 100.0 : 8000.0), 3, 0.06) << name;
     }
+  }
+}
+
+TEST_F(CopyingTest, HlsThatWasNotWrittenWholeIsNotKept) {
+  const Lecture lecture =
+      ingest(folder, {.file = make("a.mkv", kSound + std::string("-t 9")), .downloads = true})
+          .lecture;
+  for (const char* name : {"sound.ts", "sound.m3u8"}) {
+    const Storage::Draft work(folder);
+    const auto mux = [&] {
+      mux_copies({lecture, work.path()});
+      fs::resize_file(work.path() / name, fs::file_size(work.path() / name) - 5);
+    };
+    EXPECT_THROW(update_copies(folder, lecture, work.path(), mux, {}), std::runtime_error) << name;
+    EXPECT_TRUE(copies_are_due(folder.describe(lecture.id))) << name;
   }
 }
 

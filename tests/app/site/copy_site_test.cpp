@@ -215,5 +215,31 @@ TEST_F(CopySiteTest, AStudentHasAFewTransfersAtOnce) {
   EXPECT_EQ(ask(link()).status, 200);
 }
 
+TEST_F(CopySiteTest, CopiesWithOtherCaptionsOrChaptersAreNotServed) {
+  const Lecture before = folder.describe(id);
+  const std::string path = link();
+  const HttpResponse begun = ask(path);
+  edit([](Lecture& lecture) { lecture.chapters = {{0, "One"}}; });
+  EXPECT_EQ(ask_for_links().status, 409);
+  EXPECT_EQ(ask(path).status, 409);
+  EXPECT_EQ(body_of(begun).size(), 10'000);
+  edit([&](Lecture& lecture) {
+    lecture = before;
+    ++lecture.copies.texts;  // As when a track has been deleted since.
+  });
+  EXPECT_EQ(ask(path).status, 409);
+}
+
+TEST_F(CopySiteTest, ALinkOrATagNamesOneFilesBytes) {
+  const std::string path = link();
+  const std::string tag = ask(path).headers["ETag"];
+  edit([](Lecture& lecture) { lecture.title = "The same bytes"; });
+  for (const std::string& known : {tag, std::string("*"), "\"other\", " + tag})
+    EXPECT_EQ(ask(path, {{"range", "bytes=9-"}, {"if-match", known}}).status, 206) << known;
+  edit([](Lecture& lecture) { ++lecture.copies.parts.at(media::kMp4Copy).checksum; });
+  EXPECT_EQ(ask(path, {{"range", "bytes=9-"}}).status, 410);
+  EXPECT_EQ(ask(link(), {{"range", "bytes=9-"}, {"if-match", tag}}).status, 412);
+}
+
 }  // namespace
 }  // namespace convoy
