@@ -30,9 +30,12 @@ json to_json(const cjose_jwk_t* key, bool with_private_half) {
 // Platforms keep a link's address, its custom parameters or both.
 json content_item(const PickedLink& link, const std::string& launch_url) {
   json item{{"type", "ltiResourceLink"}, {"title", link.title}, {"url", launch_url}};
-  if (!link.lecture) return item;
-  item["url"] = launch_url + "?lecture=" + std::to_string(*link.lecture);
-  item["custom"] = {{"lecture", std::to_string(*link.lecture)}};
+  if (link.lecture) {
+    item["url"] = launch_url + "?lecture=" + std::to_string(*link.lecture);
+    item["custom"] = {{"lecture", std::to_string(*link.lecture)}};
+  }
+  // The request named no address. With none, the platform uses the one that was registered.
+  if (launch_url.find("://") == std::string::npos) item.erase("url");
   return item;
 }
 
@@ -67,6 +70,7 @@ std::string DeepLinking::ticket_for(const Launch& launch, const std::string& lau
                     {"launch_url", launch_url},
                     {"return_url", launch.pick->return_url},
                     {"deployment", launch.pick->deployment},
+                    {"clock_lead", launch.pick->clock_lead.count()},
                     {"data", launch.pick->data}};
   return sealed(secret_, absl::WebSafeBase64Escape(fields.dump()));
 }
@@ -86,10 +90,12 @@ std::optional<PickAnswer> DeepLinking::answer(std::string_view ticket, const Stu
   if (fields.at("teacher") != teacher || fields.at("expiry") <= seconds) return std::nullopt;
   json items = json::array();
   for (const PickedLink& link : links) items.push_back(content_item(link, fields.at("launch_url")));
+  // Platforms take no answer that is a few minutes off by their own clocks.
+  const std::time_t issued = seconds + fields.value("clock_lead", 0);
   json claims{{"iss", client_id},
               {"aud", issuer},
-              {"iat", seconds},
-              {"exp", seconds + kTimeToReturn.count()},
+              {"iat", issued},
+              {"exp", issued + kTimeToReturn.count()},
               {"nonce", random_secret().substr(0, 32)},
               {kLti + "message_type", "LtiDeepLinkingResponse"},
               {kLti + "version", "1.3.0"},

@@ -39,7 +39,7 @@ void require_clocks_agree(const json& claims, WallTime now) {
           fault::kWrongClock);
 }
 
-std::optional<PickRequest> pick_request(const json& claims) {
+std::optional<PickRequest> pick_request(const json& claims, WallTime now) {
   if (lti(claims, "message_type") != "LtiDeepLinkingRequest") return std::nullopt;
   const json settings = claims.value(
       "https://purl.imsglobal.org/spec/lti-dl/claim/deep_linking_settings", json::object());
@@ -49,8 +49,10 @@ std::optional<PickRequest> pick_request(const json& claims) {
               std::find(types.begin(), types.end(), "ltiResourceLink") != types.end(),
           fault::kNotALaunch);
   require(teaches(claims), fault::kNoPermission);
+  const std::time_t seconds = std::chrono::system_clock::to_time_t(now);
   return PickRequest{url, lti(claims, "deployment_id"),
-                     settings.contains("data") ? settings["data"].dump() : ""};
+                     settings.contains("data") ? settings["data"].dump() : "",
+                     std::chrono::seconds(claims.value("iat", seconds) - seconds)};
 }
 
 }  // namespace
@@ -67,7 +69,7 @@ std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
     require(crypto::equal_secrets(claims.value("nonce", ""), expected.nonce), fault::kOtherBrowser);
     require_clocks_agree(claims, now);
     const std::string deployment = lti(claims, "deployment_id");
-    const auto pick = pick_request(claims);
+    const auto pick = pick_request(claims, now);
     const bool is_link = lti(claims, "message_type") == "LtiResourceLinkRequest" &&
                          !lti(claims, "resource_link", "id").empty();
     require((is_link || pick) && lti(claims, "version") == "1.3.0" && !deployment.empty(),

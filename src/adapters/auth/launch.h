@@ -12,7 +12,8 @@ inline constexpr std::chrono::seconds kTimeToReturn = std::chrono::minutes(10);
 struct PickRequest {
   std::string return_url;
   std::string deployment;
-  std::string data;  // As JSON, to be given back. Empty if there is none.
+  std::string data;                   // As JSON, to be given back. Empty if there is none.
+  std::chrono::seconds clock_lead{};  // Of the platform's over this machine's.
 };
 
 // What an LTI 1.3 launch says: who clicked, in which course, and perhaps for which lecture.

@@ -2,9 +2,12 @@
 
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "adapters/auth/deep_linking.h"
 #include "adapters/auth/launch.h"
 #include "adapters/auth/signer.h"
 
@@ -169,6 +172,49 @@ TEST_F(Platform, LaunchesOnlyWhatWasAskedFor) {
       {{{lti("version"), "1.1"}}, "not_a_launch"},
       {{{lti("resource_link"), nullptr}}, "not_a_launch"}};
   for (const auto& [patch, expected] : cases) EXPECT_EQ(outcome(launch(patch)), expected) << patch;
+}
+
+struct Picking : Platform {
+  // The claims of the answer, when a lecture is picked 100 s after such a launch.
+  json answer_to(json patch) {
+    patch[lti("message_type")] = "LtiDeepLinkingRequest";
+    patch[lti("roles")] = {"Instructor"};
+    patch[claim + "deep_linking_settings"] = {{"deep_link_return_url", kIssuer},
+                                              {"accept_types", {"ltiResourceLink"}}};
+    const std::string file = testing::TempDir() + "lti-key-" + std::to_string(::getpid());
+    std::ofstream(file) << key;
+    const DeepLinking tool(file);
+    std::filesystem::remove(file);
+    const Launch asked = std::get<Launch>(launch(patch));
+    const std::string ticket = tool.ticket_for(asked, asked.target + "/lti/launch", kNow + 1h);
+    const std::string jwt = tool.answer(ticket, "ada", {{7, "Seven"}}, "tool", kIssuer, kNow + 100s)
+                                .value_or(PickAnswer())
+                                .jwt;
+    std::string claims;
+    const std::size_t first = jwt.find('.') + 1;
+    absl::WebSafeBase64Unescape(jwt.substr(first, jwt.rfind('.') - first), &claims);
+    return json::parse(claims);
+  }
+
+  const std::string claim = "https://purl.imsglobal.org/spec/lti-dl/claim/";
+  const std::string key = DeepLinking::generate_key();
+};
+
+TEST_F(Picking, TheAnswerIsDatedByThePlatformsClock) {
+  for (const std::int64_t its_time : {1'799'999'500, 1'800'000'000, 1'800'000'500}) {
+    const json claims = answer_to({{"iat", its_time}, {"exp", its_time + 60}});
+    EXPECT_EQ(claims.at("iat"), its_time + 100);
+    EXPECT_EQ(claims.at("exp"), its_time + 700);
+  }
+}
+
+TEST_F(Picking, ALinkHasAWholeAddressOrNone) {
+  const auto item = [&](const json& target) {
+    return answer_to({{lti("target_link_uri"), target}}).at(claim + "content_items").at(0);
+  };
+  EXPECT_EQ(item("https://a.example").at("url"), "https://a.example/lti/launch?lecture=7");
+  EXPECT_FALSE(item(nullptr).contains("url"));
+  EXPECT_EQ(item(nullptr).at("custom").at("lecture"), "7");
 }
 
 }  // namespace
