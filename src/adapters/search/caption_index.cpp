@@ -1,89 +1,37 @@
 #include "adapters/search/caption_index.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
+#include <sys/resource.h>
 
 #include <bit>
-#include <boost/regex.hpp>
+#include <utility>
 
-#include "adapters/ingest/captions.h"
-#include "adapters/ingest/character_reference.h"
-#include "adapters/ingest/text.h"
-#include "base/core/little_endian.h"
+#include "adapters/search/passages.h"
 
 namespace convoy::search {
 namespace {
 
 using media::Lecture;
 
-// A passage also has the next one's first cue, as a phrase may run on into that.
-constexpr std::size_t kCuesOfAPassage = 4;
-// A row's number is its lecture, then its track, then its passage.
-constexpr int kPassageBits = 18;
+// A row's number is its lecture, then its track, then its stretch.
+constexpr int kStretchBits = 18;
 constexpr int kTrackBits = 10;
 // A search waits while SQLite reorganises one, which for a whole library takes seconds.
 constexpr LectureId kLecturesOfADatabase = 128;
 constexpr std::chrono::seconds kRetryAfter{30};
-constexpr int kNiceness = 19;
+// That of the searches, which wait for it while it writes a batch.
+constexpr int kNiceness = 10;
+constexpr std::int64_t kRowsAtOnce = 8;
+constexpr std::size_t kBatchBytes = 128 << 10;
+constexpr std::size_t kTurnBytes = 1 << 20;
 
-std::int64_t first_row(std::int64_t lecture) { return lecture << (kTrackBits + kPassageBits); }
+std::int64_t first_row(std::int64_t lecture) { return lecture << (kTrackBits + kStretchBits); }
 
 // A file never changes, so the names tell whether the captions have.
 std::string caption_files(const Lecture& lecture) {
   std::string names;
   for (const media::CaptionTrack& track : lecture.captions) names += track.file + '/';
   return names;
-}
-
-std::string plain_text(const std::string& cue_text) {
-  static const boost::regex special(R"(<[^<>]*>|(&#?\w+;)|(\n))");
-  return boost::regex_replace(cue_text, special, [](const boost::smatch& found) -> std::string {
-    if (!found[1].matched) return found[2].matched ? " " : "";
-    const std::string text = media::referenced_text(found[1]);
-    return text.empty() ? found.str() : text;
-  });
-}
-
-// A passage is stored as its lines, each with its frame and length.
-struct Line {
-  Frame frame = 0;
-  std::string_view text;
-};
-
-std::string encode(const media::Cue& cue) {
-  const std::string text = plain_text(cue.text);
-  std::string line;
-  little_endian::put(line, static_cast<Frame>((cue.begin_ms * kFramesPerSecond + 999) / 1000));
-  little_endian::put(line, static_cast<std::uint32_t>(text.size()));
-  return line + text;
-}
-
-std::vector<Line> lines_of(std::string_view passage) {
-  std::vector<Line> lines;
-  while (!passage.empty()) {
-    const auto frame = little_endian::take<Frame>(passage);
-    const auto size = little_endian::take<std::uint32_t>(passage);
-    lines.push_back({frame, passage.substr(0, size)});
-    passage.remove_prefix(size);
-  }
-  return lines;
-}
-
-std::string terms_of(std::string_view passage, Terms& terms) {
-  std::string all;
-  for (const Line& line : lines_of(passage)) all += terms.of(line.text);
-  return all;
-}
-
-std::vector<std::string> passages_of(const std::string& webvtt, Frame frames) {
-  std::vector<std::string> passages;
-  for (std::size_t at = 0; const media::Cue& cue : media::from_webvtt(webvtt)) {
-    if (cue.begin_ms * kFramesPerSecond >= std::int64_t{frames} * 1000) break;
-    const std::string line = encode(cue);
-    if (!passages.empty()) passages.back() += line;
-    if (at++ % kCuesOfAPassage == 0) passages.push_back(line);
-  }
-  return passages;
 }
 
 }  // namespace
@@ -96,7 +44,7 @@ ScratchDatabase& CaptionIndex::database_of(LectureId lecture) {
   if (const auto found = databases_.find(part); found != databases_.end()) return found->second;
   ScratchDatabase database;
   database.run("PRAGMA journal_mode = MEMORY");
-  database.run("CREATE TABLE passages (row INTEGER PRIMARY KEY, lines)");
+  database.run("CREATE TABLE stretches (row INTEGER PRIMARY KEY, lines)");
   // Without an index of its own, all of a prefix's words are gathered anew at every step.
   static_assert(kShortestPrefix == 4 && kLongestTerm == 12);
   database.run(
@@ -105,37 +53,31 @@ ScratchDatabase& CaptionIndex::database_of(LectureId lecture) {
   return databases_.emplace(part, std::move(database)).first->second;
 }
 
+std::unique_lock<std::mutex> CaptionIndex::take_lock() {
+  const std::scoped_lock waiting(queue_);
+  return std::unique_lock(mutex_);
+}
+
 Found CaptionIndex::search(std::string_view words, const Lectures& lectures) {
-  const std::vector<Sought> sought = Sought::among(query_terms_.of(words));
-  std::string pattern;
-  for (const Sought& word : sought) pattern += word.pattern();
+  Query query{Sought::in(words)};
+  for (const Sought& word : query.words) query.pattern += word.pattern();
   Found found;
-  const std::scoped_lock lock(mutex_);
+  const auto lock = take_lock();
   const Lectures known = indexed(lectures, found.unread);
   // Each step skips both the lectures that lack the words and those that are not asked for.
-  for (auto next = known.begin(); next != known.end() && !sought.empty();) {
+  for (auto next = known.begin(); next != known.end() && !query.words.empty();) {
     const auto& lecture = *next;
-    std::vector<std::int64_t> rows;
-    database_of(lecture->id)
-        .run("SELECT rowid FROM spoken(?) WHERE rowid >= ? ORDER BY rowid LIMIT ?",
-             {pattern, first_row(lecture->id), std::int64_t{kMostMomentsOfALecture}},
-             [&](std::int64_t row, std::string_view) { rows.push_back(row); });
-    // The next database may have more.
-    rows.push_back(first_row((lecture->id / kLecturesOfADatabase + 1LL) * kLecturesOfADatabase));
-    const auto end_of = [](const auto& one) { return first_row(one->id + 1LL); };
-    next = std::ranges::upper_bound(next + 1, known.end(), rows.front(), {}, end_of);
     std::map<Frame, Moment> moments;
-    for (const std::int64_t row : rows) {
-      if (row >= end_of(lecture)) break;
-      const Moment moment = best_moment(*lecture, row, sought);
-      moments.emplace(moment.frame, moment);
-    }
+    next = std::ranges::upper_bound(next + 1, known.end(), find_moments(*lecture, query, moments),
+                                    {}, [](const auto& one) { return first_row(one->id + 1LL); });
     if (moments.empty()) continue;
     found.more = found.lectures.size() == kMostLectures;
     if (found.more) break;
     found.lectures.push_back({lecture});
-    for (auto& [frame, moment] : moments)
-      found.lectures.back().moments.push_back(std::move(moment));
+    std::vector<Moment>& first_few = found.lectures.back().moments;
+    for (auto& [frame, moment] : moments) {
+      if (first_few.size() < kMostMomentsOfALecture) first_few.push_back(std::move(moment));
+    }
   }
   return found;
 }
@@ -146,93 +88,146 @@ Lectures CaptionIndex::indexed(const Lectures& lectures, std::size_t& unread) {
   for (const auto& lecture : lectures) {
     if (lecture->captions.empty()) continue;
     const std::string files = caption_files(*lecture);
-    const Entry& entry = entries_[lecture->id];
-    if (entry.files == files) {
+    Entry& entry = entries_[lecture->id];
+    if (entry.files != files) entry = {files, {lecture}};
+    if (!entry.progress.lecture) {
       known.push_back(lecture);
       continue;
     }
     ++unread;
-    if (entry.failed_files != files || now >= entry.retry_at) {
-      wanted_[{std::bit_width(lectures.size()), lecture->id}] = lecture;
-    }
+    if (now >= entry.retry_at)
+      wanted_.emplace(std::bit_width(lectures.size()) + entry.turns, lecture->id);
   }
   if (!wanted_.empty()) has_work_.notify_one();
   return known;
 }
 
-// The line with most of the words, and the next one too if that has others.
-Moment CaptionIndex::best_moment(const Lecture& lecture, std::int64_t row,
-                                 const std::vector<Sought>& sought) {
-  const auto count_in = [&](std::string_view text) {
-    const std::string terms = query_terms_.of(text);
-    return std::ranges::count_if(sought, [&](const Sought& word) { return word.is_in(terms); });
-  };
-  Moment best{.language =
-                  lecture.captions.at((row - first_row(lecture.id)) >> kPassageBits).language};
-  std::ptrdiff_t most = 0;
-  const auto consider = [&](Frame frame, std::string_view text) {
-    if (most == std::ssize(sought) || count_in(text) <= most) return;
-    most = count_in(text);
-    best.frame = std::clamp(frame, lecture.bounds().first, lecture.bounds().end - 1);
-    best.text = media::as_title(text);
-  };
-  database_of(lecture.id)
-      .run("SELECT * FROM passages WHERE row = ?", {row}, [&](auto, std::string_view passage) {
-        const std::vector<Line> lines = lines_of(passage);
-        for (const Line& line : lines) consider(line.frame, line.text);
-        for (std::size_t at = 1; at < lines.size(); ++at) {
-          consider(lines[at - 1].frame, fmt::format("{} {}", lines[at - 1].text, lines[at].text));
-        }
-      });
-  return best;
+// The index names the stretches that may have a passage, and their own terms decide.
+CaptionIndex::Row CaptionIndex::find_moments(const Lecture& lecture, const Query& query,
+                                             std::map<Frame, Moment>& moments) {
+  ScratchDatabase& database = database_of(lecture.id);
+  std::map<Row, std::set<Frame>> frames_by_track;
+  for (Row from = first_row(lecture.id);;) {
+    std::vector<Row> rows;
+    database.run("SELECT rowid FROM spoken(?) WHERE rowid >= ? ORDER BY rowid LIMIT ?",
+                 {query.pattern, from, kRowsAtOnce},
+                 [&](Row row, std::string_view) { rows.push_back(row); });
+    for (const Row row : rows) {
+      if (row >= first_row(lecture.id + 1LL)) return row;
+      if (row < from) continue;
+      const Row track = (row - first_row(lecture.id)) >> kStretchBits;
+      std::set<Frame>& frames = frames_by_track[track];
+      database.run(
+          "SELECT * FROM stretches WHERE row = ?", {row}, [&](Row, std::string_view stretch) {
+            for (const auto& [begin, text] : passages_with(query.words, stretch)) {
+              const Frame frame =
+                  std::clamp(begin, lecture.bounds().first, lecture.bounds().end - 1);
+              frames.insert(frame);
+              moments.emplace(frame, Moment{frame, text, lecture.captions.at(track).language});
+            }
+          });
+      from = row + 1;
+      if (frames.size() < kMostMomentsOfALecture) continue;
+      if (track + 1 == std::ssize(lecture.captions)) return from;
+      from = first_row(lecture.id) + ((track + 1) << kStretchBits);
+    }
+    // The next database may have more.
+    if (std::ssize(rows) < kRowsAtOnce)
+      return first_row((lecture.id / kLecturesOfADatabase + 1LL) * kLecturesOfADatabase);
+  }
 }
 
 void CaptionIndex::read_wanted(const std::stop_token& stop) {
-  std::ignore = ::nice(kNiceness);  // On Linux it applies to this thread alone.
+  ::setpriority(PRIO_PROCESS, 0, kNiceness);  // On Linux, of this thread alone.
   Terms terms;
   while (!stop.stop_requested()) {
-    std::unique_lock lock(mutex_);
+    auto lock = take_lock();
     if (!has_work_.wait(lock, stop, [&] { return !wanted_.empty(); })) return;
-    const auto lecture = wanted_.extract(wanted_.begin()).mapped();
-    if (entries_[lecture->id].files == caption_files(*lecture)) continue;
+    const auto [rank, id] = wanted_.extract(wanted_.begin()).value();
+    Entry& entry = entries_[id];
+    const Progress before = entry.progress;
+    if (!before.lecture || std::chrono::steady_clock::now() < entry.retry_at) continue;
+    ++entry.turns;
     lock.unlock();
+    std::optional<Progress> after;
     try {
-      add(*lecture, terms);
+      after = take_turn(before, terms);
     } catch (const std::exception& error) {
-      spdlog::error("cannot search the captions of lecture {}: {}", lecture->id, error.what());
-      lock.lock();
-      entries_[lecture->id].failed_files = caption_files(*lecture);
-      entries_[lecture->id].retry_at = std::chrono::steady_clock::now() + kRetryAfter;
+      spdlog::error("cannot search the captions of lecture {}: {}", id, error.what());
+    }
+    lock = take_lock();
+    if (entry.progress.lecture != before.lecture) continue;  // It has other captions by now.
+    entry.progress = after.value_or(Progress{before.lecture});
+    if (!after) {
+      entry.retry_at = std::chrono::steady_clock::now() + kRetryAfter;
+    } else if (after->lecture) {
+      wanted_.emplace(rank + 1, id);
     }
   }
 }
 
-void CaptionIndex::add(const Lecture& lecture, Terms& terms) {
-  std::vector<std::tuple<std::int64_t, std::string, std::string>> rows;
-  const auto tracks = std::min<std::int64_t>(std::ssize(lecture.captions), 1 << kTrackBits);
-  for (std::int64_t track = 0; track < tracks; ++track) {
-    const std::string webvtt = read_(lecture.id, lecture.captions[track].file);
-    const auto passages = passages_of(webvtt, lecture.recording.frames);
-    if (passages.size() > 1 << kPassageBits) throw std::runtime_error("they have too many cues");
-    std::int64_t row = first_row(lecture.id) + (track << kPassageBits);
-    for (const std::string& passage : passages)
-      rows.emplace_back(row++, passage, terms_of(passage, terms));
+CaptionIndex::Progress CaptionIndex::take_turn(Progress progress, Terms& terms) {
+  const Lecture& lecture = *progress.lecture;
+  std::size_t spent = 0;
+  while (!progress.next) {
+    if (spent >= kTurnBytes) return progress;
+    const std::size_t deleted = delete_batch(lecture.id);
+    if (deleted == 0) progress.next = first_row(lecture.id);
+    spent += deleted;
   }
-  const std::scoped_lock lock(mutex_);
-  ScratchDatabase& database = database_of(lecture.id);
+  Row& next = *progress.next;
+  const auto tracks = std::min<Row>(std::ssize(lecture.captions), 1 << kTrackBits);
+  for (Row track = (next - first_row(lecture.id)) >> kStretchBits; track < tracks; ++track) {
+    const Stretches stretches(read_(lecture.id, lecture.captions[track].file),
+                              lecture.recording.frames);
+    if (stretches.size() >= 1 << kStretchBits) throw std::runtime_error("they have too many cues");
+    const Row first = first_row(lecture.id) + (track << kStretchBits);
+    next = std::max(next, first);
+    for (std::size_t at = next - first; at < stretches.size();) {
+      if (spent >= kTurnBytes) return progress;
+      std::vector<std::string> batch;
+      for (const std::size_t full = spent + kBatchBytes; at < stretches.size() && spent < full;
+           ++at)
+        spent += batch.emplace_back(stretches.encode(at, terms)).size();
+      insert_batch(lecture.id, next, batch);
+      next += std::ssize(batch);
+    }
+  }
+  return {};
+}
+
+std::size_t CaptionIndex::delete_batch(LectureId lecture) {
+  const auto lock = take_lock();
+  ScratchDatabase& database = database_of(lecture);
+  std::size_t bytes = 0;
+  bool found = true;
+  const auto unindex = [&](Row row, std::string_view stretch) {
+    database.run("INSERT INTO spoken(spoken, rowid, terms) VALUES ('delete', ?, ?)",
+                 {row, index_terms(stretch)});
+    bytes += stretch.size();
+    found = true;
+  };
   database.transact([&] {
-    database.run("DELETE FROM passages WHERE row >= ? AND row < ? RETURNING *",
-                 {first_row(lecture.id), first_row(lecture.id + 1LL)},
-                 [&](std::int64_t row, std::string_view passage) {
-                   database.run("INSERT INTO spoken(spoken, rowid, terms) VALUES ('delete', ?, ?)",
-                                {row, terms_of(passage, terms)});
-                 });
-    for (const auto& [row, passage, its_terms] : rows) {
-      database.run("INSERT INTO passages VALUES (?, CAST(? AS BLOB))", {row, passage});
-      database.run("INSERT INTO spoken(rowid, terms) VALUES (?, ?)", {row, its_terms});
+    while (std::exchange(found, false) && bytes < kBatchBytes) {
+      database.run(
+          "DELETE FROM stretches WHERE row = "
+          "(SELECT min(row) FROM stretches WHERE row >= ? AND row < ?) RETURNING *",
+          {first_row(lecture), first_row(lecture + 1LL)}, unindex);
     }
   });
-  entries_[lecture.id] = {.files = caption_files(lecture)};
+  return bytes;
+}
+
+void CaptionIndex::insert_batch(LectureId lecture, Row first,
+                                std::span<const std::string> stretches) {
+  const auto lock = take_lock();
+  ScratchDatabase& database = database_of(lecture);
+  database.transact([&] {
+    for (Row row = first; const std::string& stretch : stretches) {
+      database.run("INSERT INTO stretches VALUES (?, CAST(? AS BLOB))", {row, stretch});
+      database.run("INSERT INTO spoken(rowid, terms) VALUES (?, ?)", {row++, index_terms(stretch)});
+    }
+  });
 }
 
 }  // namespace convoy::search

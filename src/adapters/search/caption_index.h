@@ -3,6 +3,8 @@
 #include <chrono>
 #include <condition_variable>
 #include <mutex>
+#include <set>
+#include <span>
 #include <thread>
 
 #include "adapters/media/lecture.h"
@@ -35,7 +37,8 @@ struct Found {
 };
 
 // Finds where words are spoken. It reads a lecture's captions when a search first covers it, on a
-// thread of its own that yields to all others, so it holds only the courses that are searched.
+// thread of its own, so it holds only the courses that are searched. That thread writes a little at
+// a time, and lectures with much text take turns with the others.
 class CaptionIndex {
  public:
   // Blocks, and may throw.
@@ -48,28 +51,46 @@ class CaptionIndex {
   Found search(std::string_view words, const Lectures& lectures);
 
  private:
+  using Row = std::int64_t;
+
+  // How far a lecture's captions have been read.
+  struct Progress {
+    std::shared_ptr<const media::Lecture> lecture;  // Null once they all have.
+    std::optional<Row> next;                        // Nothing until its earlier rows are deleted.
+  };
   struct Entry {
-    std::string files;  // Whose words the database has.
-    std::string failed_files;
+    std::string files;
+    Progress progress;
+    int turns = 0;
     std::chrono::steady_clock::time_point retry_at;
   };
+  struct Query {
+    std::vector<Sought> words;
+    std::string pattern;
+  };
 
+  std::unique_lock<std::mutex> take_lock();
   ScratchDatabase& database_of(LectureId lecture);
   // Those that the database has as they are now. It asks for the others, and counts them.
   Lectures indexed(const Lectures& lectures, std::size_t& unread);
-  Moment best_moment(const media::Lecture& lecture, std::int64_t row,
-                     const std::vector<Sought>& sought);
+  // Finds at least the first few of each track. No later lecture has any before the returned row.
+  Row find_moments(const media::Lecture& lecture, const Query& query,
+                   std::map<Frame, Moment>& moments);
   void read_wanted(const std::stop_token& stop);
-  void add(const media::Lecture& lecture, Terms& terms);
+  Progress take_turn(Progress progress, Terms& terms);
+  // Deletes some of its rows, and returns their size.
+  std::size_t delete_batch(LectureId lecture);
+  void insert_batch(LectureId lecture, Row first, std::span<const std::string> stretches);
 
   const Read read_;
-  Terms query_terms_;
+  std::mutex queue_;  // Held by whoever waits for `mutex_`, so that the other cannot overtake.
   std::mutex mutex_;  // For all below.
   std::condition_variable_any has_work_;
   std::map<LectureId, ScratchDatabase> databases_;
   std::unordered_map<LectureId, Entry> entries_;
-  // By the size of the search, so that a course does not wait for a whole library.
-  std::map<std::pair<int, LectureId>, std::shared_ptr<const media::Lecture>> wanted_;
+  // By the size of the search and the turns that it has had, so that a course waits neither for a
+  // whole library nor for another's large files.
+  std::set<std::pair<int, LectureId>> wanted_;
   std::jthread reader_;
 };
 

@@ -4,6 +4,8 @@
 #include <unicode/unistr.h>
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <cstring>
 #include <set>
 #include <sstream>
 #include <utility>
@@ -15,7 +17,6 @@ namespace {
 
 constexpr std::size_t kMostKnown = 200'000;
 constexpr std::size_t kLongestKnownBytes = 64;
-constexpr std::size_t kMostSought = 12;
 
 bool stands_alone(UChar32 letter) {
   const auto breaks = u_getIntPropertyValue(letter, UCHAR_LINE_BREAK);
@@ -27,25 +28,31 @@ bool stands_alone(UChar32 letter) {
 std::string terms_in(std::string_view word) {
   const auto form = icu::UnicodeString::fromUTF8(media::search_form(word));
   icu::UnicodeString terms;
-  std::size_t letters = 0;
+  bool begun = false;
   const auto end_term = [&] {
-    if (std::exchange(letters, 0) > 0) terms.append(u' ');
+    if (std::exchange(begun, false)) terms.append(u' ');
   };
   for (int at = 0; at < form.length(); at = form.moveIndex32(at, 1)) {
     const UChar32 letter = form.char32At(at);
     const bool of_a_word = (U_GET_GC_MASK(letter) & (U_GC_L_MASK | U_GC_N_MASK | U_GC_M_MASK)) != 0;
     if (!of_a_word || stands_alone(letter)) end_term();
-    if (of_a_word && ++letters <= kLongestTerm) terms.append(letter);
+    if (of_a_word) terms.append(letter);
+    begun = of_a_word;
     if (stands_alone(letter)) end_term();
   }
   std::string text;
   return terms.toUTF8String(text);
 }
 
-bool is_prefix(const std::string& term) {
-  const std::size_t letters = icu::UnicodeString::fromUTF8(term).countChar32();
-  return letters >= kShortestPrefix && letters < kLongestTerm;
+std::string terms_and_parts_in(const std::string& word) {
+  std::string parts = word;
+  for (const char* apostrophe : {"'", "’"}) boost::replace_all(parts, apostrophe, " ");
+  return terms_in(parts == word ? word : word + ' ' + parts);
 }
+
+bool begins_letter(char byte) { return (static_cast<unsigned char>(byte) & 0xC0) != 0x80; }
+
+std::size_t letters_in(std::string_view term) { return std::ranges::count_if(term, begins_letter); }
 
 }  // namespace
 
@@ -58,30 +65,44 @@ std::string Terms::of(std::string_view text) {
     if (const auto known = known_.find(word); known != known_.end()) {
       terms += known->second;
     } else if (word.size() > kLongestKnownBytes) {
-      terms += terms_in(word);
+      terms += terms_and_parts_in(word);
     } else {
-      terms += known_[word] = terms_in(word);
+      terms += known_[word] = terms_and_parts_in(word);
     }
   }
   return terms;
 }
 
-Sought::Sought(std::string term) : term_(std::move(term)), prefix_(is_prefix(term_)) {}
+std::string shortened(std::string_view terms) {
+  std::string kept;
+  for (std::size_t letters = 0; const char byte : terms) {
+    if (begins_letter(byte)) letters = byte == ' ' ? 0 : letters + 1;
+    if (letters <= kLongestTerm) kept += byte;
+  }
+  return kept;
+}
 
-std::vector<Sought> Sought::among(const std::string& terms) {
+Sought::Sought(const std::string& term)
+    : prefix_(letters_in(term) >= kShortestPrefix), spaced_(' ' + term + (prefix_ ? "" : " ")) {}
+
+std::vector<Sought> Sought::in(std::string_view query) {
   std::vector<Sought> all;
   std::set<std::string> seen;
-  std::istringstream words(terms);
-  for (std::string term; all.size() < kMostSought && words >> term;) {
+  std::istringstream words(terms_in(query));
+  for (std::string term; words >> term;) {
     if (seen.insert(term).second) all.push_back(Sought(term));
   }
+  std::ranges::sort(all, std::greater(), [](const Sought& word) { return word.spaced_.size(); });
   return all;
 }
 
-bool Sought::is_in(const std::string& terms) const {
-  return terms.find(' ' + term_ + (prefix_ ? "" : " ")) != std::string::npos;
+bool Sought::is_in(std::string_view terms) const {
+  return ::memmem(terms.data(), terms.size(), spaced_.data(), spaced_.size()) != nullptr;
 }
 
-std::string Sought::pattern() const { return '"' + term_ + (prefix_ ? "\"* " : "\" "); }
+std::string Sought::pattern() const {
+  const std::string term = boost::trim_copy_if(shortened(spaced_), boost::is_any_of(" "));
+  return '"' + term + (prefix_ && letters_in(term) < kLongestTerm ? "\"* " : "\" ");
+}
 
 }  // namespace convoy::search

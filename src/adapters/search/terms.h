@@ -9,14 +9,14 @@ namespace convoy::search {
 
 // A sought word of this many letters also finds the longer words that begin with it.
 inline constexpr std::size_t kShortestPrefix = 4;
-// Words that differ only after so many letters are one term.
+// The index cannot tell apart words that differ only after so many letters.
 inline constexpr std::size_t kLongestTerm = 12;
 
-// Turns text into what the index holds: its words in their `media::search_form`. In a script that
+// Turns text into terms: its words in their `media::search_form`. In a script that
 // is written without spaces, each character is a word. For one thread.
 class Terms {
  public:
-  // One space stands before and after each.
+  // One space stands before and after each. A word with apostrophes also gives its parts.
   std::string of(std::string_view text);
 
  private:
@@ -24,21 +24,24 @@ class Terms {
   std::unordered_map<std::string, std::string> known_;
 };
 
+// What the index holds of these terms.
+std::string shortened(std::string_view terms);
+
 // One word of a query.
 class Sought {
  public:
-  // The different words among these terms, up to a limit.
-  static std::vector<Sought> among(const std::string& terms);
+  // Its different words, the longest first.
+  static std::vector<Sought> in(std::string_view query);
 
-  bool is_in(const std::string& terms) const;
-  // In the query language of SQLite's FTS5.
+  bool is_in(std::string_view terms) const;
+  // In the query language of SQLite's FTS5. It may match more than is_in() does.
   std::string pattern() const;
 
  private:
-  explicit Sought(std::string term);
+  explicit Sought(const std::string& term);
 
-  std::string term_;
   bool prefix_;
+  std::string spaced_;  // As it stands among terms.
 };
 
 }  // namespace convoy::search

@@ -1,7 +1,9 @@
 #include "adapters/search/caption_index.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <random>
 
 #include "adapters/ingest/captions.h"
@@ -117,6 +119,121 @@ TEST_F(CaptionIndexTest, FindsExactlyTheAskedLecturesThatHaveTheWord) {
     std::erase_if(asked, [](const auto& one) { return one->id % 3 != 0; });
     EXPECT_EQ(found, asked) << seed;
   }
+}
+
+TEST_F(CaptionIndexTest, FindsWordsAtApostrophesAndAcrossRubyReadings) {
+  const Lectures all{
+      lecture(1, {"Ohm's law", "l’énergie", "<ruby>東<rt>とう</rt>京<rt.small>きょう</ruby>へ"})};
+  for (const char* words : {"ohm", "ohms", "Ohm’s"})
+    EXPECT_THAT(seconds(words, all), ElementsAre(0)) << words;
+  for (const char* words : {"énergie", "ener", "l'energie"})
+    EXPECT_THAT(seconds(words, all), ElementsAre(1)) << words;
+  EXPECT_EQ(search("東京", all).lectures.at(0).moments.at(0).text, "東京へ");
+}
+
+TEST_F(CaptionIndexTest, EveryWordOfALongSearchCounts) {
+  const std::string many = "a b c d e f g h i j k l m n o p";
+  const Lectures all{lecture(1, {many, "so", "on"})};
+  EXPECT_EQ(search(many + " on", all).lectures.at(0).moments.at(0).text, many + " … on");
+  EXPECT_THAT(seconds(many + " z", all), IsEmpty());
+  std::string longest;
+  for (int number = 0; number < 280; ++number) longest += std::to_string(number) + ' ';
+  EXPECT_THAT(seconds(longest, {lecture(2, {longest})}), ElementsAre(0));
+}
+
+using Words = std::vector<std::string>;
+
+// The first cue of each run of up to five that has all the words, and needs both of its ends.
+std::set<Frame> plain_scan(const Words& cues, const Words& sought) {
+  const auto has_all = [&](std::size_t first, std::size_t end) {
+    std::string text = " ";
+    for (std::size_t at = first; at < end; ++at) text += cues[at] + ' ';
+    return std::ranges::all_of(sought, [&](const std::string& word) {
+      return text.find(' ' + word + (word.size() < 4 ? " " : "")) != std::string::npos;
+    });
+  };
+  std::set<Frame> found;
+  for (std::size_t first = 0; first < cues.size(); ++first) {
+    for (std::size_t end = first + 1; end <= std::min(first + 5, cues.size()); ++end) {
+      if (has_all(first, end) && !has_all(first + 1, end) && !has_all(first, end - 1))
+        found.insert(static_cast<Frame>(first));
+    }
+  }
+  return found;
+}
+
+TEST_F(CaptionIndexTest, AgreesWithAPlainScanOfRandomCaptions) {
+  const Words vocabulary{"a",
+                         "the",
+                         "then",
+                         "theory",
+                         "map",
+                         "maps",
+                         "norm",
+                         "normal",
+                         "trace",
+                         "internationa",
+                         "international",
+                         "internationalism",
+                         "internationalization"};
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    std::mt19937 random(seed);
+    const auto word = [&] { return vocabulary[random() % vocabulary.size()]; };
+    Lectures all;
+    std::multimap<LectureId, Words> tracks;
+    for (const LectureId id : {126, 127, 128}) {
+      const auto one = lecture(id, {});
+      for (const char* language : {"es", "pt"}) {
+        Words cues(random() % 300, "um");
+        for (std::string& cue : cues) {
+          while (random() % (2 + seed) == 0) cue += ' ' + word();
+        }
+        one->captions.push_back({language, lecture(id, cues)->captions[0].file});
+        tracks.emplace(id, cues);
+      }
+      all.push_back(one);
+    }
+    for (int turn = 0; turn < 30; ++turn) {
+      Words sought(1 + turn % 3);
+      std::string query;
+      for (std::string& each : sought) query += (each = word()) + ' ';
+      std::map<LectureId, std::set<Frame>> scanned;
+      for (const auto& [id, cues] : tracks) scanned[id].merge(plain_scan(cues, sought));
+      std::vector<Frame> expected;
+      for (const auto& [id, its] : scanned)
+        std::copy_n(its.begin(), std::min<std::size_t>(its.size(), 5),
+                    std::back_inserter(expected));
+      ASSERT_EQ(seconds(query, all), expected) << query << "with seed " << seed;
+    }
+  }
+}
+
+TEST_F(CaptionIndexTest, NoCourseWaitsForTheWholeOfAnothersLargeCaptions) {
+  Words lines(3000, std::string(50, 'a'));
+  for (std::string& line : lines) line = fmt::format("{0} {0} {0} {0} {0} {0} {0} {0}", line);
+  lines.back() = "goodbye";
+  const Lectures large{lecture(1, lines)};
+  const Lectures small{lecture(2, {"hello"})};
+  std::atomic<LectureId> reading = 0;
+  std::atomic<LectureId> allowed = 0;
+  CaptionIndex index([&](LectureId id, const std::string& file) {
+    reading = id;
+    EXPECT_TRUE(eventually([&] { return id <= allowed; }));
+    return read_file(scratch / file);
+  });
+  index.search("", large);
+  ASSERT_TRUE(eventually([&] { return reading == 1; }));
+  index.search("", small);
+  allowed = 1;
+  ASSERT_TRUE(eventually([&] { return reading == 2; }));
+  const Found meanwhile = index.search("aaaa", large);
+  allowed = 2;
+  EXPECT_EQ(meanwhile.unread, 1);
+  EXPECT_THAT(meanwhile.lectures, IsEmpty());
+  EXPECT_TRUE(eventually([&] { return index.search("goodbye", large).lectures.size() == 1; }));
+  const Lectures corrected{lecture(1, {"hello"})};
+  EXPECT_TRUE(eventually([&] { return index.search("hello", corrected).lectures.size() == 1; }));
+  EXPECT_THAT(index.search("goodbye", corrected).lectures, IsEmpty());
 }
 
 }  // namespace

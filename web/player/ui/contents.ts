@@ -14,6 +14,13 @@ export function tabsOf(lecture: Lecture | undefined): Tab[] {
   return (["transcript", "chapters"] as const).filter((tab) => has[tab]);
 }
 
+/** Without the readings of its rubies. */
+function sentenceOf(cue: VTTCue): string {
+  const content = cue.getCueAsHTML();
+  for (const reading of content.querySelectorAll("rt")) reading.remove();
+  return content.textContent ?? "";
+}
+
 /** The panel with a lecture's transcript and chapters. It does no work until it is opened. */
 export class Contents {
   wanted = false;
@@ -74,7 +81,7 @@ export class Contents {
     this.lists.transcript.list.lang = language;
     this.lines = cues.map((cue) => ({
       frame: Math.ceil((Math.round(1000 * cue.startTime) * FRAMES_PER_SECOND) / 1000),
-      text: cue.getCueAsHTML().textContent ?? "",
+      text: sentenceOf(cue),
     }));
     this.showLines();
   }

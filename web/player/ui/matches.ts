@@ -1,9 +1,32 @@
-/** Text without what a search ignores: case and accents. */
-function fold(text: string): string {
-  return text
+// The rules of an edge's search through captions (docs/lectures.md).
+
+const CUES_OF_A_PASSAGE = 5;
+const SHORTEST_PREFIX = 4;
+const PLAIN_LETTERS: Record<string, string> = {
+  ł: "l",
+  ø: "o",
+  đ: "d",
+  ð: "d",
+  ħ: "h",
+  æ: "ae",
+  œ: "oe",
+  þ: "th",
+  ς: "σ",
+};
+const LEFT_OUT = /[\u0300-\u036f]|(?=\p{Mn})[\u0590-\u065f]|\u0670|[\u0640\p{Cf}'’]/gu;
+const UNSPACED =
+  /[\p{sc=Han}\p{sc=Hira}\p{sc=Kana}ー\p{sc=Thai}\p{sc=Laoo}\p{sc=Khmr}\p{sc=Mymr}]/gu;
+
+/** Its words, without case and accents. In a script with no spaces, each character is one. */
+function termsIn(text: string): string[] {
+  const folded = text
     .normalize("NFKD")
-    .replace(/[\u0300-\u036f'’]/g, "")
-    .toLowerCase();
+    .replace(LEFT_OUT, "")
+    .normalize("NFC")
+    .toUpperCase()
+    .toLowerCase()
+    .replace(/[^ -~]/gu, (letter) => PLAIN_LETTERS[letter] ?? letter);
+  return folded.replace(UNSPACED, " $& ").match(/[\p{L}\p{N}\p{M}]+/gu) ?? [];
 }
 
 /** The words that a student looks for. */
@@ -11,20 +34,41 @@ export class Matches {
   private readonly words: string[];
 
   constructor(query: string) {
-    this.words = fold(query).match(/[\p{L}\p{N}\p{M}]+/gu) ?? [];
+    this.words = [...new Set(termsIn(query))];
   }
 
-  allIn(text: string): boolean {
-    const folded = fold(text);
-    return this.words.every((word) => folded.includes(word));
+  /** The lines that have any of the words, in each passage that has them all. */
+  among<Line extends { text: string }>(lines: Line[]): Line[] {
+    if (this.words.length === 0) return lines;
+    const spoken = lines.map(({ text }) => this.foundIn(text));
+    const hasAll = (first: number, end: number): boolean =>
+      new Set(spoken.slice(first, end).flat()).size === this.words.length;
+    let shownUntil = 0;
+    return lines.filter((_, first) => {
+      if (spoken[first]!.length === 0) return false;
+      let end = first + 1;
+      while (end < first + CUES_OF_A_PASSAGE && !hasAll(first, end)) ++end;
+      if (hasAll(first, end) && !hasAll(first + 1, end)) shownUntil = end;
+      return first < shownUntil;
+    });
   }
 
-  /** The text, with each word that begins with one of them in a <mark>. */
+  /** The text, with each word that is found in a <mark>. */
   markedIn(text: string): (Node | string)[] {
     if (this.words.length === 0) return [text];
     return text.split(/([\p{L}\p{N}\p{M}'’]+)/u).map((part) => {
-      if (!this.words.some((word) => fold(part).startsWith(word))) return part;
+      if (this.foundIn(part).length === 0) return part;
       return Object.assign(document.createElement("mark"), { textContent: part });
     });
+  }
+
+  private foundIn(text: string): string[] {
+    const parts = text.replace(/['’]/g, " ");
+    const terms = termsIn(parts === text ? text : `${text} ${parts}`);
+    return this.words.filter((word) =>
+      [...word].length < SHORTEST_PREFIX
+        ? terms.includes(word)
+        : terms.some((term) => term.startsWith(word)),
+    );
   }
 }

@@ -32,7 +32,7 @@ export class MomentList {
   }
 
   show(moments: Moment[], matches = new Matches("")): void {
-    this.moments = moments.filter(({ text }) => matches.allIn(text));
+    this.moments = matches.among(moments);
     this.matches = matches;
     this.buttons = [];
     this.list.replaceChildren();
