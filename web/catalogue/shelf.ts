@@ -1,4 +1,4 @@
-import type { Api, Lecture, Start } from "../player/api.js";
+import { type Api, HttpError, type Lecture, type Start } from "../player/api.js";
 import { claimsOf } from "../player/claims.js";
 import { setText } from "../player/ui/dom.js";
 import { messageForFinalError, messageForOutage } from "../player/ui/messages.js";
@@ -171,7 +171,13 @@ export class Shelf {
     if (this.hasCourses) parameters.set("order", "course");
     const all: Page = { lectures: [], more: true };
     for (let page = 0; page < pages && all.more; ++page) {
-      const next = await this.api.json<Page>(`lectures?${parameters.toString()}`);
+      const next = await this.api
+        .json<Page>(`lectures?${parameters.toString()}`)
+        .catch((error: unknown) => {
+          if (page === 0 || !(error instanceof HttpError) || error.status !== 409) throw error;
+        });
+      // The last page's final lecture has just been hidden or removed.
+      if (!next) return this.fetchPages(pages);
       all.lectures.push(...next.lectures);
       all.more = next.more;
       parameters.set("before", String(next.lectures.at(-1)?.id));

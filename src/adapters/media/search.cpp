@@ -4,7 +4,6 @@
 
 #include <boost/algorithm/string.hpp>
 #include <memory>
-#include <mutex>
 
 namespace convoy::media {
 namespace {
@@ -19,7 +18,7 @@ constexpr const char16_t* kRules =
 }  // namespace
 
 std::string search_form(std::string_view text) {
-  static const std::unique_ptr<icu::Transliterator> rules = [] {
+  thread_local const std::unique_ptr<icu::Transliterator> rules = [] {
     UParseError where;
     UErrorCode status = U_ZERO_ERROR;
     auto* made =
@@ -27,12 +26,8 @@ std::string search_form(std::string_view text) {
     if (U_FAILURE(status)) throw std::logic_error(u_errorName(status));
     return std::unique_ptr<icu::Transliterator>(made);
   }();
-  static std::mutex one_at_a_time;
   auto form = icu::UnicodeString::fromUTF8({text.data(), static_cast<std::int32_t>(text.size())});
-  {
-    const std::scoped_lock lock(one_at_a_time);
-    rules->transliterate(form);
-  }
+  rules->transliterate(form);
   std::string result = " ";
   form.foldCase().toUTF8String(result) += ' ';
   const auto doubled =
@@ -50,7 +45,10 @@ Query::Match Query::match(const Text& text) const {
   const auto holds = [&](const std::string& part) {
     return text.with_courses.find(part) != std::string::npos;
   };
-  if (!std::ranges::all_of(words_, holds)) return Match::kNone;
+  const auto has = [&](const std::string& word) {
+    return holds(word) || text.joined.find(word) != std::string::npos;
+  };
+  if (!std::ranges::all_of(words_, has)) return Match::kNone;
   if (text.title == phrase_) return Match::kTitle;
   if (text.title.starts_with(phrase_)) return Match::kTitleStart;
   if (holds(phrase_)) return Match::kPhrase;
@@ -62,22 +60,25 @@ Query::Match SearchForms::match(const Query& query, const Lecture& lecture) {
   if (query.empty()) return Query::Match::kTitle;
   Entry& entry = entries_[lecture.id];
   if (entry.title != lecture.title || entry.courses != lecture.courses) {
-    const std::string title = form_of(lecture.title);
-    entry = {lecture.title,
-             lecture.courses,
-             {title, title + form_of(boost::join(lecture.courses, " ")).substr(1)}};
+    Query::Text text;
+    text.title = form_of(lecture.title, text.joined);
+    text.with_courses =
+        text.title + form_of(boost::join(lecture.courses, " "), text.joined).substr(1);
+    entry = {lecture.title, lecture.courses, std::move(text)};
   }
   return query.match(entry.text);
 }
 
 // The rules take a microsecond for each letter, and most words come in many titles.
-std::string SearchForms::form_of(const std::string& text) {
+std::string SearchForms::form_of(const std::string& text, std::string& joined) {
   std::vector<std::string> words;
   std::string form = " ";
   for (const std::string& word : boost::split(words, text, boost::is_any_of(" "))) {
     const auto [known, fresh] = words_.try_emplace(word);
     if (fresh) known->second = search_form(word).substr(1);
     form += known->second;
+    if (std::ranges::count(known->second, ' ') > 1)
+      joined += boost::erase_all_copy(known->second, " ") + ' ';
   }
   return form;
 }

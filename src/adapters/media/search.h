@@ -23,6 +23,7 @@ class Query {
   struct Text {
     std::string title;
     std::string with_courses;
+    std::string joined;  // The words that punctuation divides, each in one piece.
   };
 
   explicit Query(std::string_view text);
@@ -47,7 +48,7 @@ class SearchForms {
     Query::Text text;
   };
 
-  std::string form_of(const std::string& text);
+  std::string form_of(const std::string& text, std::string& joined);
 
   std::unordered_map<LectureId, Entry> entries_;
   std::unordered_map<std::string, std::string> words_;

@@ -63,8 +63,15 @@ HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms
     const auto before = take_id(text);
     if (!before || !text.empty()) return net::text_response(400, "`before` must be a lecture's id");
     const auto last = catalogue->find(*before);
-    after =
-        last && is_listed(*last, grant) ? place_of(*last) : Place({}, {}, -std::int64_t{*before});
+    if (words.empty() && !by_course) {
+      after = Place({}, {}, -std::int64_t{*before});
+    } else if (last && grant.allows(last->id, last->courses) &&
+               (words.empty() || is_open(*last, grant))) {
+      after = place_of(*last);
+    } else {
+      // Its place is not known, or would tell of a hidden title.
+      return net::text_response(409, "The list has changed: ask for its first page again");
+    }
   }
   std::map<Place, const Lecture*> found;
   for (auto entry = catalogue->lectures.rbegin(); entry != catalogue->lectures.rend(); ++entry) {

@@ -136,6 +136,22 @@ HttpResponse read_thumbnail(media::SmallFiles& files, const Lecture& lecture,
           .headers = {{"Cache-Control", "no-store"}}};
 }
 
+// An edit deletes the files that it replaces, which this edge may not have heard of yet.
+HttpResponse read_latest(const DiskLibrary& library, const Grant& grant, Lecture lecture,
+                         const std::function<HttpResponse(const Lecture&)>& read) {
+  for (;;) {
+    try {
+      return read(lecture);
+    } catch (const std::exception&) {
+      Lecture latest = library.storage().describe(lecture.id);
+      if (latest.edition.number <= lecture.edition.number) throw;
+      lecture = std::move(latest);
+    }
+    const auto shown = lecture.binned == 0 ? std::optional(lecture) : std::nullopt;
+    if (auto refused = refusal(library, grant, lecture.id, shown)) return *std::move(refused);
+  }
+}
+
 }  // namespace
 
 std::optional<HttpResponse> refuse_lecture(const DiskLibrary& library, const Grant& grant,
@@ -240,11 +256,13 @@ bool LectureSite::handle(const net::HttpRequest& request, const net::HttpReply& 
   } else if (target->part == Part::kDescription) {
     send({.body = describe(*lecture, grant->courses).dump()});
   } else {
+    auto read = [this, part = target->part, request](const Lecture& its) {
+      return part == Part::kThumbnail ? read_thumbnail(thumbnails_, its, request.query)
+                                      : read_part(files_, bodies_, its, part, request);
+    };
     reader_->answer(
-        grant->student, std::move(send), [this, lecture = *lecture, part = target->part, request] {
-          return part == Part::kThumbnail ? read_thumbnail(thumbnails_, lecture, request.query)
-                                          : read_part(files_, bodies_, lecture, part, request);
-        });
+        grant->student, std::move(send),
+        std::bind_front(read_latest, std::cref(library_), *grant, *lecture, std::move(read)));
   }
   return true;
 }

@@ -18,11 +18,11 @@ using ::testing::ElementsAre;
 
 class LectureSiteTest : public media::ScratchTest {
  protected:
-  void start() {
+  void start(Duration rescan = media::DiskLibrary::kFolderRescan) {
     const auth::KeyFolder keys{scratch / "keys"};
     keys.create_missing();
     tokens_ = std::make_unique<auth::TokenKeyFile>(keys.token_keys());
-    library_ = std::make_unique<media::DiskLibrary>(scratch / "media");
+    library_ = std::make_unique<media::DiskLibrary>(scratch / "media", SyntheticLibrary(), rescan);
     const auto judge = std::bind_front(&auth::TokenKeyFile::judge_viewer, *tokens_);
     site_ = std::make_unique<LectureSite>(*library_, judge, [this](const auto& work) {
       held.wait();
@@ -240,6 +240,7 @@ TEST_F(LectureSiteTest, SearchIgnoresCaseAccentsFormOrderAndBlanks) {
       {"Οδός ΙΣΤΟΡΙΑΣ", {"οδος ιστορίας"}},
       {"İstanbul ırmak", {"istanbul IRMAK"}},
       {"Newton’s laws (C++)", {"newton's", "newtons c++"}},
+      {"E-mail in the U.S.A.", {"email", "usa", "e-mail"}},
       {"線形代数 ＡＢＣ", {"代数 abc"}},
       {"مُقَدِّمَة", {"مقدمة"}}};
   for (const auto& [title, queries] : cases) publish(1, {.title = title});
@@ -321,8 +322,10 @@ TEST_F(LectureSiteTest, PagingTellsNothingOfAHiddenLecturesTitle) {
   sign_in({"ana", std::vector<LectureId>(), {"17"}});
   for (const char* word : {"trees", "graphs"}) {
     for (const char* hidden : {"100001", "100002"}) {
-      EXPECT_EQ(listed({{"title", word}, {"before", hidden}}),
-                listed({{"title", word}, {"before", "100003"}}));
+      const auto answer = get("/v1/lectures", {{"title", word}, {"before", hidden}});
+      const auto for_none = get("/v1/lectures", {{"title", word}, {"before", "100003"}});
+      EXPECT_EQ(answer.status, for_none.status);
+      EXPECT_EQ(answer.body, for_none.body);
     }
   }
 }
@@ -366,6 +369,35 @@ TEST_F(LectureSiteTest, AnEmptyMountPointIsNoListWithoutLectures) {
   std::filesystem::create_directory(scratch / "media");
   start();
   EXPECT_EQ(get("/v1/lectures").status, 503);
+}
+
+TEST_F(LectureSiteTest, ThePageAfterAHiddenLectureRepeatsNone) {
+  publish(1, {.title = "Week 1", .courses = {"17"}});
+  publish(1, {.title = "Week 2", .courses = {"17"}, .release = media::kUnscheduled});
+  publish(1, {.title = "Week 3", .courses = {"17"}});
+  start();
+  EXPECT_THAT(listed({{"before", "100001"}}), ElementsAre(100'000));
+  EXPECT_THAT(listed({{"order", "course"}, {"before", "100001"}}), ElementsAre(100'002));
+  EXPECT_EQ(get("/v1/lectures", {{"title", "week"}, {"before", "100001"}}).status, 409);
+  EXPECT_EQ(get("/v1/lectures", {{"order", "course"}, {"before", "100009"}}).status, 409);
+}
+
+TEST_F(LectureSiteTest, CaptionsThatWereReplacedSinceTheLastScanAreServedIfStillOpen) {
+  const auto put = [&](LectureId id, const std::string& file, std::int64_t release = 0) {
+    const media::Storage::Draft draft(folder);
+    write_file(draft.path() / file, "WEBVTT " + file);
+    folder.change(id, draft, [&](media::Lecture& lecture) {
+      lecture.captions = {{"en", file}};
+      lecture.release = release;
+    });
+  };
+  put(publish(1), "a.vtt");
+  put(publish(1), "a.vtt");
+  start(1h);
+  put(100'000, "b.vtt");
+  put(100'001, "b.vtt", media::kUnscheduled);
+  EXPECT_EQ(get("/v1/lectures/100000/captions").content(), "WEBVTT b.vtt");
+  EXPECT_EQ(get("/v1/lectures/100001/captions").status, 403);
 }
 
 }  // namespace
