@@ -36,17 +36,19 @@ std::string search_form(std::string_view text) {
   return result;
 }
 
-Query::Query(std::string_view text) : phrase_(search_form(text)) {
+Query::Query(std::string_view text, In in)
+    : in_courses_(in == In::kTitleAndCourses), phrase_(search_form(text)) {
   boost::split(words_, phrase_, boost::is_any_of(" "));
   std::erase(words_, "");
 }
 
 Query::Match Query::match(const Text& text) const {
-  const auto holds = [&](const std::string& part) {
-    return text.with_courses.find(part) != std::string::npos;
-  };
+  const std::string& all = in_courses_ ? text.with_courses : text.title;
+  const std::string_view joined(text.joined.data(),
+                                in_courses_ ? text.joined.size() : text.joined_of_title);
+  const auto holds = [&](const std::string& part) { return all.find(part) != std::string::npos; };
   const auto has = [&](const std::string& word) {
-    return holds(word) || text.joined.find(word) != std::string::npos;
+    return holds(word) || joined.find(word) != std::string::npos;
   };
   if (!std::ranges::all_of(words_, has)) return Match::kNone;
   if (text.title == phrase_) return Match::kTitle;
@@ -62,6 +64,7 @@ Query::Match SearchForms::match(const Query& query, const Lecture& lecture) {
   if (entry.title != lecture.title || entry.courses != lecture.courses) {
     Query::Text text;
     text.title = form_of(lecture.title, text.joined);
+    text.joined_of_title = text.joined.size();
     text.with_courses =
         text.title + form_of(boost::join(lecture.courses, " "), text.joined).substr(1);
     entry = {lecture.title, lecture.courses, std::move(text)};

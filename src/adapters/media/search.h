@@ -23,14 +23,18 @@ class Query {
   struct Text {
     std::string title;
     std::string with_courses;
-    std::string joined;  // The words that punctuation divides, each in one piece.
+    std::string joined;               // The words that punctuation divides, each in one piece.
+    std::size_t joined_of_title = 0;  // So many bytes of that.
   };
 
-  explicit Query(std::string_view text);
+  enum class In : std::uint8_t { kTitleAndCourses, kTitleAlone };
+
+  explicit Query(std::string_view text, In in = In::kTitleAndCourses);
   bool empty() const { return words_.empty(); }
   Match match(const Text& text) const;
 
  private:
+  bool in_courses_;
   std::string phrase_;
   std::vector<std::string> words_;
 };

@@ -47,7 +47,10 @@ HttpResponse list_lectures(const DiskLibrary& library, media::SearchForms& forms
   const bool by_course = query["order"] == "course";
   if (!by_course && !query["order"].empty())
     return net::text_response(400, "`order` may only be `course`");
-  const media::Query words(query["title"]);
+  // The code of a student's only course is not shown, and would match every lecture.
+  using In = media::Query::In;
+  const media::Query words(query["title"],
+                           grant.courses.size() == 1 ? In::kTitleAlone : In::kTitleAndCourses);
   const std::string& course = query["course"];
   const auto courses = course.empty() ? grant.courses : std::vector{course};
   // The best match first. Among equals the teacher's order, or else the newest.

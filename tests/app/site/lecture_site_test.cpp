@@ -400,5 +400,14 @@ TEST_F(LectureSiteTest, CaptionsThatWereReplacedSinceTheLastScanAreServedIfStill
   EXPECT_EQ(get("/v1/lectures/100001/captions").status, 403);
 }
 
+TEST_F(LectureSiteTest, ASearchLeavesOutTheCodeOfAStudentsOnlyCourse) {
+  for (const char* title : {"Tema 1", "Tema 2"}) publish(1, {.title = title, .courses = {"BIG-1"}});
+  start();
+  sign_in({"ana", std::vector<LectureId>(), {"BIG-1"}});
+  EXPECT_THAT(listed({{"title", "tema 1"}}), ElementsAre(100'000));
+  sign_in({"ana", std::vector<LectureId>(), {"BIG-1", "NET"}});
+  EXPECT_THAT(listed({{"title", "big1 2"}}), ElementsAre(100'001));
+}
+
 }  // namespace
 }  // namespace convoy

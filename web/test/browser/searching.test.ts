@@ -1,0 +1,64 @@
+// The course's search and the transcript's box.
+
+import assert from "node:assert/strict";
+import { after, before, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Browser, Page } from "playwright-core";
+import { Cluster } from "./cluster.js";
+import { launchBrowser } from "./viewer.js";
+
+const COURSE = "BIG-1";
+const CUES = ["Die Straße", "und so", "nach Łódź", "<ruby>東<rt>とう</rt></ruby>京"];
+
+let cluster: Cluster;
+let browser: Browser;
+let lecture: number;
+
+before(async () => {
+  cluster = await Cluster.start();
+  browser = await launchBrowser();
+  const token = await cluster.convoy("token", "ana", "--course", COURSE);
+  const cues = CUES.map((text, at) => `\n00:0${at}.000 --> 00:0${at}.900\n${text}\n`);
+  for (const title of ["Tema 1", "Tema 2"]) {
+    lecture = await cluster.ingest(title, 5, "-an", `WEBVTT\n${cues.join("")}`);
+    await cluster.convoy("lectures", "edit", String(lecture), "--course", COURSE);
+    const headers = { Authorization: `Bearer ${token}` };
+    while (!(await fetch(`${cluster.origin}/v1/lectures/${lecture}`, { headers })).ok)
+      await sleep(50);
+  }
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster?.stop();
+});
+
+async function open(context: TestContext, query: string): Promise<Page> {
+  const token = await cluster.convoy("token", "ana", "--course", COURSE);
+  const page = await browser.newPage();
+  context.after(() => page.close());
+  await page.goto(`${cluster.origin}/${query}#token=${token}`);
+  return page;
+}
+
+test("a search does not match the code of the student's only course", async (t) => {
+  const page = await open(t, "?q=Tema+1");
+  await page.getByText("Lectures found").waitFor();
+  assert.equal(await page.locator("#lectures li").count(), 1);
+});
+
+test("the transcript's box finds what the course's search finds", async (t) => {
+  const page = await open(t, `?lecture=${lecture}`);
+  await page.locator("#contents").click();
+  await page.locator("#transcript").getByText("und so").waitFor();
+  const cases = [
+    ["strasse lodz", ["0:00 Die Straße", "0:02 nach Łódź"], "Die Straße … nach Łódź"],
+    ["東京", ["0:03 東京"], "東京"],
+  ] as const;
+  for (const [words, lines, moment] of cases) {
+    await page.locator("#find").fill(words);
+    assert.deepEqual(await page.locator("#transcript li").allTextContents(), lines);
+    await page.locator("#search").fill(words);
+    await page.locator("#moments a", { hasText: moment }).nth(1).waitFor();
+  }
+});
