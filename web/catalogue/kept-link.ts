@@ -55,6 +55,6 @@ export async function followKeptLink(api: Api, launched: boolean): Promise<void>
   if (!lecture || (chosen ?? lecture) !== lecture) return;
   if (!chosen && !(await isPermitted(api, lecture))) return;
   setCookie("", 0);
-  if (chosen && !launched) return;
+  if (chosen && (!launched || !t)) return;
   history.replaceState(history.state, "", addressOf({ lecture, t }));
 }

@@ -5,6 +5,7 @@ import { WORDS } from "../player/words/words.js";
 import { dropTokens, keepToken, keptToken, passOn } from "./kept-tokens.js";
 import { isLatest, keysOfLatest, makeLatest } from "./latest-student.js";
 import { takeLaunch } from "./launch-handover.js";
+import { setParameter } from "./page.js";
 
 const CHANNEL = "convoy.tabs";
 // A tab in the background may be slow to wake.
@@ -139,6 +140,11 @@ function watchOver(token: string): void {
   };
 }
 
+/** What they had open would pass for a link that the next student has followed. */
+function leaveLastStudentsAddress(): void {
+  for (const name of ["lecture", "t", "q"]) setParameter(name, "");
+}
+
 export interface SignIn {
   token?: string;
   /** It has just come from the course. */
@@ -171,6 +177,7 @@ export async function findSignIn(say: (text: string) => void): Promise<SignIn> {
     await keepToken(token);
     if (arrived) passOn();
   } else {
+    if (history.state !== null) leaveLastStudentsAddress();
     dropTokens();
   }
   return { token, launched: Boolean(link ?? launch) };

@@ -25,6 +25,8 @@ export class Transfer {
   interrupted = false;
   /** So many of the upload's bytes are known to be the file's. */
   private checked = 0;
+  /** Names the request that makes its upload, whose answer may be lost. */
+  private readonly key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   private readonly cancelled = new AbortController();
 
   constructor(
@@ -39,17 +41,15 @@ export class Transfer {
 
   /** Until it is stored whole, or cancelled. `begun` are uploads to try first. Throws a Refusal. */
   async run(begun: string[]): Promise<void> {
-    this.id = begun.shift();
+    let tried = 0;
+    this.id = begun[0];
     while (!this.cancelled.signal.aborted) {
       const endpoint = this.client.address("uploads");
       const refusal = await this.attempt(endpoint);
       if (!refusal) return;
       // Somebody may have cancelled an upload since it was listed.
-      if (
-        refusal.code === "other_file" ||
-        (refusal.code === "not_found" && this.id && !this.sent)
-      ) {
-        [this.id, this.sent, this.checked] = [begun.shift(), 0, 0];
+      if (tried < begun.length && ["other_file", "not_found"].includes(refusal.code)) {
+        [this.id, this.sent, this.checked] = [begun[++tried], 0, 0];
         continue;
       }
       if (!["unavailable", "conflict"].includes(refusal.code)) throw refusal;
@@ -108,6 +108,7 @@ export class Transfer {
           course: client.course,
           course_title: client.courseTitle,
           release: "never",
+          key: this.key,
         },
         chunkSize: CHUNK_BYTES,
         retryDelays: null,

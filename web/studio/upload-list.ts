@@ -3,6 +3,9 @@ import { askFirst, wordsFor } from "./notices.js";
 import { explain, type Page, part, setText, showList, WORDS } from "./page.js";
 import { Transfer } from "./transfer.js";
 
+// A browser has six connections to a host, and edits and the preview need some.
+const MOST_AT_ONCE = 2;
+
 /** A file that was chosen on this page. It has a row until it is stored whole, or dismissed. */
 interface Choice {
   key: number;
@@ -37,6 +40,7 @@ function stateOf({ choice, upload }: Row): [text: string, share?: number] {
 /** The course's uploads, from this page or any other, until they are lectures. */
 export class UploadList {
   private readonly choices = new Set<Choice>();
+  private readonly running = new Set<Promise<void>>();
   private chosen = 0;
   private overview?: Overview;
 
@@ -88,7 +92,7 @@ export class UploadList {
     return [...this.choices].filter(({ refusal }) => !refusal).map(({ transfer }) => transfer);
   }
 
-  // One by one, so that they keep their order and leave the page its other connections.
+  // One by one, so that they keep their order.
   private async send(files: File[]): Promise<void> {
     const { client } = this.page;
     if (client.signedOut.aborted) return;
@@ -106,13 +110,20 @@ export class UploadList {
     for (const choice of batch) this.choices.add(choice);
     this.show();
     for (const choice of batch.filter(({ refusal }) => !refusal)) {
-      try {
-        await choice.transfer.run(this.begunLike(choice.transfer.file));
-        void this.page.refresh().then(() => this.forget(choice));
-      } catch (error) {
-        choice.refusal = `${WORDS.notUploaded} ${wordsFor(error)}`;
-        this.show();
-      }
+      while (this.running.size >= MOST_AT_ONCE) await Promise.race(this.running);
+      const run: Promise<void> = this.run(choice).finally(() => this.running.delete(run));
+      this.running.add(run);
+      await run;
+    }
+  }
+
+  private async run(choice: Choice): Promise<void> {
+    try {
+      await choice.transfer.run(this.begunLike(choice.transfer.file));
+      void this.page.refresh().then(() => this.forget(choice));
+    } catch (error) {
+      choice.refusal = `${WORDS.notUploaded} ${wordsFor(error)}`;
+      this.show();
     }
   }
 

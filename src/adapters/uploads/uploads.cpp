@@ -27,12 +27,14 @@ NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::kFailed, "failed"},
 void to_json(nlohmann::json& nlohmann_json_j, const Upload& nlohmann_json_t) {
   CONVOY_REQUIRED_FIELDS(NLOHMANN_JSON_TO)
   nlohmann_json_j["order"] = nlohmann_json_t.order;
+  nlohmann_json_j["key"] = nlohmann_json_t.key;
 }
 
-// Records up to 0.5.0 have no order.
+// Records up to 0.5.0 have no order and no key.
 void from_json(const nlohmann::json& nlohmann_json_j, Upload& nlohmann_json_t) {
   CONVOY_REQUIRED_FIELDS(NLOHMANN_JSON_FROM)
   nlohmann_json_t.order = nlohmann_json_j.value("order", 0.0);
+  nlohmann_json_t.key = nlohmann_json_j.value("key", "");
 }
 
 namespace {

@@ -11,6 +11,7 @@ struct Upload {
   enum class State : std::uint8_t { kReceiving, kWaiting, kConverting, kDone, kFailed, kDiscarded };
 
   std::string id;
+  std::string key;  // Its client's name for the request that made it, if any.
   std::string course;
   std::string course_title;
   std::string filename;

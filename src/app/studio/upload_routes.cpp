@@ -49,6 +49,7 @@ Upload upload_for(const net::HttpRequest& request) {
   if (metadata["course"].empty()) throw std::runtime_error("Upload-Metadata must name a course");
   const std::string& title = metadata["title"];
   return {
+      .key = media::as_title(metadata["key"]),
       .course = media::checked_course(metadata["course"]),
       .course_title = media::as_title(metadata["course_title"]),
       .filename = media::as_title(metadata["filename"]),
@@ -174,10 +175,18 @@ net::HttpResponse UploadRoutes::create(const Call& call) {
                   fmt::format("a recording may have {} MiB", settings_.largest_upload_mib));
   }
   const std::scoped_lock lock(creating_);
-  require_room(upload);
-  upload.order = next_order_in(upload.course, *shelves_.look(), uploads_.list());
-  call.require_sign_in();
-  upload = uploads_.create(std::move(upload));
+  const std::vector<Upload> all = uploads_.list();
+  // A request whose answer was lost comes again.
+  const auto made = std::ranges::find_if(all, [&](const Upload& other) {
+    return !upload.key.empty() && other.key == upload.key && other.course == upload.course &&
+           other.length == upload.length;
+  });
+  if (made == all.end()) {
+    require_room(upload);
+    upload.order = next_order_in(upload.course, *shelves_.look(), all);
+    call.require_sign_in();
+  }
+  upload = made == all.end() ? uploads_.create(std::move(upload)) : *made;
   net::HttpResponse response = json_response(describe(upload), 201);
   response.headers["Location"] = fmt::format("{}{}/{}", prefix_, kUploadsPath, upload.id);
   return response;

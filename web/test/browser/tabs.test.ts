@@ -244,6 +244,20 @@ test("Sign out ends the sign-in in every tab, and in their history", async (t) =
   await expectStudent(page, "ada");
 });
 
+test("a tab that is signed out does not lead the next student to its lecture", async (t) => {
+  const device = await newDevice(t);
+  const [left, page] = [await device.newPage(), await device.newPage()];
+  for (const tab of [left, page]) {
+    await tab.goto(await linkFor("ada"));
+    await expectStudent(tab, "ada");
+  }
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await expectNobody(left);
+  const bob = await openTab(device, await linkFor("bob", ""));
+  await bob.locator("#synthetic a").first().waitFor({ state: "attached" });
+  assert.equal(new URL(bob.url()).search, "");
+});
+
 test("nothing that a tab or its history keeps is of use after Sign out", async (t) => {
   const device = await newDevice(t);
   const page = await openTab(device, await linkFor("ada", "?lecture=3&lang=en"));

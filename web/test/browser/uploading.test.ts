@@ -105,6 +105,32 @@ test("a file that is chosen offline has a row, and is uploaded once if chosen ag
   assert.equal((await overviewOf(course)).uploads.length, 1);
 });
 
+test("a lost answer to its creation leaves no second upload", async (t) => {
+  const course = await courseWith();
+  const page = await manage(t, course);
+  await page.route("**/v1/uploads", (route) => route.fetch().then(() => route.abort()), {
+    times: 1,
+  });
+  await page.setInputFiles("#file", await record());
+  await page.locator("#lectures li").waitFor();
+  assert.equal((await overviewOf(course)).uploads.length, 1);
+});
+
+test("many slow uploads leave the page a connection for an edit", async (t) => {
+  const page = await manage(t, await courseWith("Old"));
+  const tools = await page.context().newCDPSession(page);
+  const line = { offline: false, latency: 0, downloadThroughput: -1, uploadThroughput: 20_000 };
+  await tools.send("Network.emulateNetworkConditions", line);
+  for (let file = 0; file < 8; file++)
+    await page.setInputFiles("#file", named(`${file}.mp4`, Buffer.alloc(1 << 20)));
+  await page
+    .getByText(/Uploading: [1-9]/)
+    .first()
+    .waitFor();
+  await press(page, "Edit");
+  await press(page, "Save", "Saved.");
+});
+
 /** The teacher stays whenever the browser asks. Returns a second tab, with the students' page. */
 async function uploadForEver(page: Page, course: string): Promise<Page> {
   page.on("dialog", (dialog) => void dialog.dismiss());
