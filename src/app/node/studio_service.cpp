@@ -13,6 +13,9 @@
 namespace convoy::node {
 namespace {
 
+// Of a second each, so a store that is slow or restarting fails no request.
+constexpr int kTriesOfTheStore = 8;
+
 class StudioService final : public Service, LinkHandler {
  public:
   explicit StudioService(const Context& context)
@@ -92,11 +95,14 @@ class StudioService final : public Service, LinkHandler {
     const auto* grant = std::get_if<Grant>(&verdict);
     if (grant == nullptr || !grant->teacher || grant->proof.link == 0) return verdict;
     const std::uint64_t link = grant->proof.link;
-    const auto used = ask_loop<std::optional<bool>>([this, link](Time now, const auto& answer) {
+    const auto question = [this, link](Time now, const auto& answer) {
       store::find_link(now, store_, link, [answer](Time /*now*/, std::optional<bool> found) {
         answer->set_value(found);
       });
-    });
+    };
+    std::optional<bool> used;
+    for (int tries = 0; !used && tries < kTriesOfTheStore; ++tries)
+      used = ask_loop<std::optional<bool>>(question);
     if (!used)
       throw studio::Refusal(503, "unavailable", "the store cannot say whether this token is spent");
     if (!*used) return verdict;
