@@ -187,6 +187,8 @@ TEST_F(CoursePlatform, ALaunchFromBeforeASignOutCannotBePostedAgain) {
 TEST_F(CoursePlatform, ATokenInWholeSecondsWorksAsSoonAsASignOutHasReturned) {
   publish({key_});
   start();
+  std::this_thread::sleep_until(
+      std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now()));
   operate({"sign-out", "ada"});
   const std::string token = token_of(key_, {{"iat", seconds_since_1970()}});
   wait_until("the edge knows", [&] { return status_with(token_of(key_)) == 401; });

@@ -131,9 +131,11 @@ TEST_F(SignIns, WithoutAQuorumALinkWaitsAndPlaybackGoesOn) {
 TEST_F(SignIns, OneReplicasWordClosesASpentLinksConnection) {
   const std::vector<std::string> stores = cluster_.probe().names("store");
   const std::string link = token_for({"ada"});
-  cluster_.stop(stores.at(0));  // So the last one is in the link's quorum.
+  // The last one must be in the link's quorum.
+  std::size_t stopped = 0;
+  while (stopped < stores.size() / 2) cluster_.stop(stores[stopped++]);
   ASSERT_EQ(exchange(1, link, "1").status, 200);
-  cluster_.stop(stores.at(1));
+  while (stopped + 1 < stores.size()) cluster_.stop(stores[stopped++]);
   EXPECT_THAT(Watcher(edge(2), link).last_word(), HasSubstr("has been used"));
 }
 

@@ -6,6 +6,7 @@ import { ignoreStrayClicks } from "../player/ui/stray-clicks.js";
 import { FRAMED } from "../player/ui/visibility.js";
 import { LANGUAGE, translate, WORDS } from "../player/words/words.js";
 import { followKeptLink, keepLink, keepLinkIfRefused, linksCanWork } from "./kept-link.js";
+import { passOn } from "./kept-tokens.js";
 import { addressOf, parameter, part, setParameter } from "./page.js";
 import { Shelf } from "./shelf.js";
 import { Stage } from "./stage.js";
@@ -131,6 +132,7 @@ async function run(token: string, launched: boolean): Promise<void> {
   part("#sign-out").hidden = false;
   part("#sign-out").onclick = () => signOut(addressOf());
   part("#manage").hidden = claimsOf(token).teacher !== true;
+  part("#manage").onclick = passOn;
   const api = new Api(new URL(location.href), { token });
   await followKeptLink(api, launched);
   void keepLinkIfRefused(api);

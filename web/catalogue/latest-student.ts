@@ -2,14 +2,15 @@
 // only take a sign-in away, and no edge reads it.
 // A tab's own storage cannot say: in Chromium a page of its history may see an old copy of that.
 
-import { studentOf } from "../player/claims.js";
+import { claimsOf } from "../player/claims.js";
 
 const NAME = "convoy-latest";
 const NOBODY = "none";
 
 /** It tells students apart, and does not show the next one an id. No token stands for nobody. */
 function markOf(token: string | undefined): string {
-  const student = token && studentOf(token);
+  // As for the cluster, a launch and a link with one `sub` are one student, whoever signed them.
+  const student = token && claimsOf(token).sub;
   if (!student) return NOBODY;
   const bytes = new TextEncoder().encode(student);
   return String(
@@ -46,8 +47,21 @@ function notes(): { mark?: string; key?: string }[] {
 
 /** Undefined if the browser keeps no word of anyone, as after it has been closed. */
 export function isLatest(token?: string): boolean | undefined {
+  return hasMark(markOf(token));
+}
+
+function hasMark(wanted: string): boolean | undefined {
   const all = notes();
-  return all.length === 0 ? undefined : all.every(({ mark }) => mark === markOf(token));
+  return all.length === 0 ? undefined : all.every(({ mark }) => mark === wanted);
+}
+
+/** Ends any sign-in, and keeps the browser for the student of a link that is not yet checked. */
+export function reserveFor(link: string): void {
+  write(`for${markOf(link)}`);
+}
+
+export function isReservedFor(link: string): boolean {
+  return hasMark(`for${markOf(link)}`) === true;
 }
 
 /** A frame may see two, each in a cookie. They are gone once somebody else, or nobody, is latest. */
@@ -60,7 +74,10 @@ export function makeLatest(token?: string): void {
   const old = notes().find((note) => note.mark === mark)?.key;
   if (old && isLatest(token)) return;
   const key = old ?? crypto.getRandomValues(new BigUint64Array(2)).join("x");
-  const note = mark === NOBODY ? mark : `${mark}_${key}`;
+  write(mark === NOBODY ? mark : `${mark}_${key}`);
+}
+
+function write(note: string): void {
   try {
     // A frame that is denied the site's own cookie may still have one under its course page.
     for (const scope of ["", "; Partitioned"]) {

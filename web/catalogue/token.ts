@@ -3,7 +3,7 @@ import { openChannel } from "../player/storage.js";
 import { messageForSignIn } from "../player/ui/messages.js";
 import { WORDS } from "../player/words/words.js";
 import { dropTokens, keepToken, keptToken, passOn } from "./kept-tokens.js";
-import { isLatest, keysOfLatest, makeLatest } from "./latest-student.js";
+import { isLatest, isReservedFor, keysOfLatest, makeLatest, reserveFor } from "./latest-student.js";
 import { takeLaunch } from "./launch-handover.js";
 import { setParameter } from "./page.js";
 
@@ -60,7 +60,7 @@ function askTabs(question: string): Promise<string | undefined> {
 }
 
 /** The link's sign-in, which an edge gives once. It throws the reason if it is refused. */
-async function exchange(link: string, say: (text: string) => void): Promise<string> {
+async function exchange(link: string, onWait: () => void): Promise<string> {
   // An answer may be lost. Only this page can then ask again.
   const body = String(crypto.getRandomValues(new BigUint64Array(1))[0]);
   const headers = { Authorization: `Bearer ${encodeURIComponent(link)}` };
@@ -76,7 +76,7 @@ async function exchange(link: string, say: (text: string) => void): Promise<stri
       if (ofOpenPage) return ofOpenPage;
       throw new Error(messageForSignIn(HttpError.of(response, text)));
     }
-    say(WORDS.checkingLink);
+    onWait();
   }
 }
 
@@ -88,12 +88,18 @@ async function openLink(link: string, say: (text: string) => void): Promise<stri
   const kept = await keptToken();
   if (kept && cameFrom(link, kept)) return kept;
   // Even if the link is refused, somebody else is at the browser.
-  if (isLatest(link) === false) makeLatest();
-  const token = await exchange(link, say);
-  // The wait may have been long enough for the next student to come.
-  if (isLatest(token) === false && isLatest() === false) {
-    throw new Error(WORDS.somebodyElse);
-  }
+  if (isLatest(link) === false) reserveFor(link);
+  // The wait may be long enough for a Sign out, or for the next student to come.
+  const giveWay = (): void => {
+    if (isLatest(link) === false && !isReservedFor(link))
+      throw new Error(isLatest() ? WORDS.openFromCourse : WORDS.somebodyElse);
+  };
+  const token = await exchange(link, () => {
+    if (isLatest(link) === undefined) reserveFor(link);
+    giveWay();
+    say(WORDS.checkingLink);
+  });
+  giveWay();
   return token;
 }
 

@@ -217,6 +217,51 @@ test(
   },
 );
 
+async function waitingTab(device: BrowserContext, student: string): Promise<Page> {
+  const page = await device.newPage();
+  await page.route("**/v1/sign-in", (route) => route.fulfill({ status: 503 }));
+  await page.goto(await linkFor(student));
+  await expectNobody(page, /can’t check this link yet/);
+  return page;
+}
+
+test("nor does it undo a Sign out", chromiumOnly("routes"), async (t) => {
+  const device = await newDevice(t);
+  const page = await openTab(device, await linkFor("ada"));
+  await expectStudent(page, "ada");
+  const waiting = await waitingTab(device, "ada");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await expectNobody(page);
+  await waiting.unrouteAll();
+  await expectNobody(waiting);
+});
+
+test("of two links that wait, the later one signs in", chromiumOnly("routes"), async (t) => {
+  const device = await newDevice(t);
+  const [ada, bob] = [await waitingTab(device, "ada"), await waitingTab(device, "bob")];
+  await ada.unrouteAll();
+  await expectNobody(ada, /^Somebody else has signed in/);
+  await bob.unrouteAll();
+  await expectStudent(bob, "bob");
+});
+
+test(
+  "after Back, Manage lectures is for the course that the page shows",
+  chromiumOnly("Back without its cache"),
+  async (t) => {
+    const page = await (await newDevice(t)).newPage();
+    for (const course of ["Algebra", "Biology"]) {
+      const token = await cluster.convoy("token", "tess", "--course", course, "--teacher");
+      await page.goto(`${cluster.origin}/?${course}#token=${token}`);
+      await page.locator("#manage").waitFor();
+    }
+    await page.goBack();
+    await page.locator("#manage").click();
+    await page.locator("#drop").waitFor();
+    assert.equal(await page.textContent("h1"), "Algebra");
+  },
+);
+
 test("a student who is signed out while watching is told so", async (t) => {
   const page = await openTab(await newDevice(t), await linkFor("zoe"));
   await page.locator("#start").click();

@@ -156,9 +156,9 @@ test("a teacher who began to leave the page, and stayed, is not signed in again"
   const other = await uploadForEver(page, course);
   await Promise.all([page.waitForEvent("dialog"), page.click("#catalogue", { noWaitAfter: true })]);
   await page.evaluate(() => document.querySelector<HTMLElement>("#uploads .discard")!.click());
+  assert.equal(await page.evaluate(() => window.name), "");
   await press(other, "Sign out");
   await page.getByText("You are not signed in any more").waitFor();
-  assert.equal(await page.evaluate(() => window.name), "");
 });
 
 test("the link to the students' page keeps the sign-in", async (t) => {
