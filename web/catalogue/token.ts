@@ -28,8 +28,15 @@ function tell(word: Word): void {
   channel?.postMessage(word);
 }
 
+function endPage(): void {
+  ending.abort();
+  document.body.hidden = true;
+}
+
 /** In every tab of this browser, and every page of their history. */
 export function signOut(next: string): void {
+  // Or the watch could reload this address, in place of going to the next.
+  endPage();
   makeLatest();
   dropTokens();
   location.replace(next);
@@ -121,8 +128,7 @@ function watchOver(token: string): void {
   const name = crypto.getRandomValues(new Uint32Array(4)).join("-");
   markLinks(name);
   const leave = (): void => {
-    ending.abort();
-    document.body.hidden = true;
+    endPage();
     location.reload();
   };
   // Back may bring the page whole from the browser's cache, and it heard nothing there.
