@@ -374,9 +374,18 @@ class BucketTest(unittest.TestCase):
 
     def test_a_copy_brings_what_is_published_meanwhile(self):
         old = self.studios_folder({})
-        publish = first("PUT originals/", lambda: self.cluster.run("ingest", self.recording("b", 2), "--media", old) and None)
+        publish = first("PUT descriptions/", lambda: self.cluster.run("ingest", self.recording("b", 2), "--media", old) and None)
         self.cluster.run("lectures", "copy", old, via=self.meddler(publish))
         self.assertEqual(self.ids(), [100000, 100001])
+
+    def test_a_copy_does_not_take_a_lecture_that_was_put_back_for_removed(self):
+        old = self.studios_folder({"removed/100000.unknown": b"1\n"})
+        self.assertEqual([self.cluster.run("lectures", "copy", old).stderr for _ in range(2)], ["", ""])
+
+    def test_a_copy_of_a_folder_without_its_originals_fails(self):
+        old = self.studios_folder({})
+        shutil.rmtree(old / "originals")
+        self.assertEqual(self.cluster.run("lectures", "copy", old, check=False).returncode, 2)
 
     def test_a_second_copy_brings_any_edit_and_undoes_none(self):
         cluster, old = self.cluster, self.folder / "old"

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <stdexcept>
+#include <exception>
+#include <string>
+#include <utility>
 
 namespace convoy::media {
 
@@ -8,11 +10,11 @@ namespace convoy::media {
 // track's faults, and goes on without the track.
 class MachineFault : public std::exception {
  public:
-  explicit MachineFault(const std::string& message) : message_(message) {}
-  const char* what() const noexcept override { return message_.what(); }
+  explicit MachineFault(std::string message) : message_(std::move(message)) {}
+  const char* what() const noexcept override { return message_.c_str(); }
 
  private:
-  std::runtime_error message_;  // Unlike a string, it is copied without throwing.
+  std::string message_;
 };
 
 // It may happen each time, if the work needs more memory than the machine allows.

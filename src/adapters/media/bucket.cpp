@@ -481,7 +481,8 @@ void Bucket::copy_from(const MediaFolder& folder,
   std::set<LectureId> outliving;
   for (const auto& [source, id] : folder.removed()) {
     writer_.put(kRemovalNotes + removal_note(id, source), "");
-    if (present.contains(id) && claim_of(id) == kCopied) outliving.insert(id);
+    if (present.contains(id) && !exists(folder.path_of(id)) && claim_of(id) == kCopied)
+      outliving.insert(id);
   }
   std::vector<std::string> problems;
   std::ranges::transform(outliving, std::back_inserter(problems), [](LectureId id) {

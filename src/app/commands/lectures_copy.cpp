@@ -59,10 +59,8 @@ class LibraryCopy {
     } catch (const Bucket::LeftOut& error) {
       problems_.emplace_back(error.what());
     }
-    if (has(uploads::kOriginals)) {
-      for (const LectureId id : folder_.list())
-        attempt(fmt::format("the original of lecture {}", id), [&] { copy_original(id); });
-    }
+    for (const LectureId id : folder_.list())
+      attempt(fmt::format("the original of lecture {}", id), [&] { copy_original(id); });
     for (const auto& [kind, mirrored] : uploads::kKinds) {
       if (mirrored && has(kind)) copy_all(kind);
     }

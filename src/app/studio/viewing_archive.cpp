@@ -109,10 +109,12 @@ void keep_latest_revisions(std::vector<Row>& rows) {
   rows.erase(std::ranges::unique(rows, {}, &Row::id).begin(), rows.end());
 }
 
-// By an edge's clock, which may be a little ahead.
+// Erasures are dated by a studio's clock, and the edge's may be ahead.
+std::int64_t began_for_studio(const Row& row) { return (row.began_ms() - row.lead_ms()) / 1000; }
+
 bool is_erased(const Row& row, const std::map<std::uint64_t, std::int64_t>& erasures) {
   const auto found = erasures.find(row.student());
-  return found != erasures.end() && began(row) <= found->second + 1;
+  return found != erasures.end() && began_for_studio(row) <= found->second + 1;
 }
 
 void scrub(const Objects& objects, const Erasures& erased, Failures& failures) {
@@ -186,9 +188,8 @@ void retire(const Objects& objects, const std::string& key, const Failures& fail
 }  // namespace
 
 void ViewingArchive::receive(Batch batch, std::int64_t now) const {
-  // Erasures are dated by a studio's clock, and the edge's may be ahead.
   const std::int64_t lead = std::max<std::int64_t>(batch.sent_ms() - (now + 1) * 1000, 0);
-  for (Row& row : *batch.mutable_rows()) row.set_began_ms(row.began_ms() - lead);
+  for (Row& row : *batch.mutable_rows()) row.set_lead_ms(lead);
   objects_.put_if(fmt::format("{}{:010}.{:016x}", kBatches, batch.sequence(), batch.sender()),
                   batch.SerializeAsString(), std::nullopt);
 }
@@ -285,7 +286,8 @@ void ViewingArchive::erase(std::uint64_t student, std::int64_t now) const {
   Failures failures(objects_);
   // Whatever is stored came before the erasure, by whichever clock it is dated.
   std::int64_t time = now;
-  for (const Row& row : stored_rows(objects_, student, failures)) time = std::max(time, began(row));
+  for (const Row& row : stored_rows(objects_, student, failures))
+    time = std::max(time, began_for_studio(row));
   objects_.put_if(fmt::format("{}{}.{}", kErased, time, student), "erased", std::nullopt);
   scrub(objects_, {{student, time}}, failures);
   failures.throw_first();

@@ -283,6 +283,14 @@ TEST_F(ViewingArchiveTest, AnErasureCoversWhatAFastClockHasDated) {
   EXPECT_FALSE(any_file_holds("edge of"));
 }
 
+TEST_F(ViewingArchiveTest, AStudiosSlowClockChangesNoSummary) {
+  viewings::Batch sent = batch(1);
+  sent.set_sent_ms(kNow * 1000);
+  archive.receive(sent, kNow - 30 * kDay);
+  EXPECT_THAT(archive.rows_of(1, kNow),
+              ElementsAre(testing::Property(&viewings::Row::began_ms, kNow * 1000)));
+}
+
 TEST_F(ViewingArchiveTest, AnErasureReachesWhatAMoveToABucketLeftInTheFolder) {
   struct Moved : media::MediaFolder {
     using MediaFolder::MediaFolder;
