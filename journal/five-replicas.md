@@ -65,7 +65,7 @@ The joint step exists because one old replica and the two new ones are a quorum 
 On paper, an old member that caught up by the rule for three alone could miss that the joint layout had ended, so there it obeys both rules.
 
 `grow` goes on while one of the old three is away, and that one still knows only the layout of three. Together with an empty disk and a copy from before the growth, and
-cut off from the new two, it looks like a shard of three that has lost one disk. This was argued, not run. So a grown shard outlasts a second lost disk only once it has been whole.
+cut off from the new two, it looks like a shard of three that has lost one disk. This was argued, not run. So a grown shard outlasts a second lost disk only once it has been whole, [or the configs name five](bugs/K2-grown-shard-serves-as-three.md).
 
 ## Checking the files
 

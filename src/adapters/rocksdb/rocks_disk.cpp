@@ -311,7 +311,7 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
       if (is_erasure(key)) batch.Put(std::string(kErasurePrefix).append(key), bytes_of(newest));
       append_entry(changes, key, newest);
     }
-    recent_.set(key, newest);
+    recent_.set(key, newest != before ? newest : held);
     const Value shown = forgetting_.shown(key, newest);
     for (; first != end; ++first) {
       invariant(includes(shown, (*first)->value), "a disk stores what it is given");
@@ -440,8 +440,9 @@ rocksdb::Status RocksDisk::add_sweep(rocksdb::WriteBatch& batch, Slot slot, bool
     if (left == value) continue;
     left == kAbsent ? batch.Delete(key) : batch.Put(key, bytes_of(left));
     recent_.set(key, left);
-    if (erased) purger_.note(batch, slot, slot, log_.head().offset);
   }
+  // Files may still name a student whose records had expired.
+  if (erased) purger_.note(batch, slot, slot, log_.head().offset);
   return rocksdb::Status::OK();
 }
 

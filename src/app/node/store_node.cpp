@@ -3,6 +3,7 @@
 #include <random>
 
 #include "adapters/rocksdb/rocks_disk.h"
+#include "base/core/clock.h"
 #include "protocol/positions/clock_epoch.h"
 #include "roles/store/replica.h"
 
@@ -14,10 +15,7 @@ std::uint64_t draw_entropy() {
   return std::uniform_int_distribution<std::uint64_t>()(device);
 }
 
-Day today() {
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  return static_cast<Day>(std::chrono::floor<std::chrono::days>(now).count());
-}
+RetentionSettings::Clocks read_clocks() { return {monotonic_now(), Duration(epoch_now())}; }
 
 }  // namespace
 
@@ -30,12 +28,13 @@ struct StoreNode::Parts {
 };
 
 StoreNode::StoreNode(net::EventLoop& loop, const StoreNodeOptions& options)
-    : parts_(std::make_unique<Parts>(loop, options.data,
-                                     ReplicaSettings{.self = options.advertise,
-                                                     .first_layout = first_layout(options.shards),
-                                                     .retention = {options.retention_days, today},
-                                                     .clock = epoch_now,
-                                                     .zone = options.zone})) {
+    : parts_(std::make_unique<Parts>(
+          loop, options.data,
+          ReplicaSettings{.self = options.advertise,
+                          .first_layout = first_layout(options.shards),
+                          .retention = {options.retention_days, read_clocks},
+                          .clock = epoch_now,
+                          .zone = options.zone})) {
   loop.listen_nodes(options.listen, parts_->replica);
   loop.add(parts_->replica);
 }

@@ -40,15 +40,13 @@ const PositionRecord* Forgetting::erasure_of(std::string_view key) const {
 bool Forgetting::age(PositionRecord& record) const {
   if (record.day == 0) record.day = expiry_.today;
   std::uint64_t written = record.day;
-  // 0.3.1 let one fast clock date a record. No merge can lower a day, and that is as well, for it
-  // may be today's clocks that are wrong. Such a record ages by its other times, or from today.
+  // Fast clocks may have dated a record. No merge can lower a day, and that is as well, for it may
+  // be today's clocks that are wrong. Its other times do not tell when it was last written, so it
+  // ages from now. A reservation by nobody notes that day, until the next save replaces it.
   if (expiry_.latest != 0 && written > expiry_.latest + 1U) {
-    WallTime last = record.reserved.generation;
-    for (const Place& place : record.places) {
-      if (day_of_epoch(place.time) <= expiry_.latest) last = std::max(last, place.time);
-    }
-    if (day_of_epoch(last) == 0) record.reserved = {last = epoch_of_day(expiry_.latest)};
-    written = day_of_epoch(last) + 1;
+    if (record.settled() || record.reserved.counter != 0)
+      record.reserved = std::max(record.reserved, {epoch_of_day(expiry_.latest)});
+    written = day_of_epoch(record.reserved.generation) + 1;
   }
   if (written < expiry_.drop_before) return false;
   for (Place& place : record.places) {
@@ -61,14 +59,14 @@ bool Forgetting::age(PositionRecord& record) const {
 
 Value Forgetting::kept(std::string_view key, const Value& value) const {
   if (const std::optional<Fact> fact = decode_fact(value)) {
-    return fact->keep_until < expiry_.today ? kAbsent : value;
+    return fact->keep_until < expiry_.drop_facts_before ? kAbsent : value;
   }
   const PositionRecord* erasure = erasure_of(key);
   if (erasure == nullptr && (expiry_.hide_before == 0 || is_erasure(key))) return value;
   std::optional<PositionRecord> record = decode_value(value);
-  if (!record || (expiry_.hide_before != 0 && !age(*record))) return kAbsent;
-  if (erasure == nullptr) return encode_value(*record);
-  return record->reserved > erasure->revision ? encode_value(merged(*record, *erasure)) : kAbsent;
+  if (!record || (erasure != nullptr && record->reserved <= erasure->revision)) return kAbsent;
+  if (expiry_.hide_before != 0 && !age(*record)) return kAbsent;
+  return encode_value(erasure == nullptr ? *record : merged(*record, *erasure));
 }
 
 Value Forgetting::accepted(const Value& held, const Value& sent) {

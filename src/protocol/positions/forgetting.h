@@ -19,8 +19,9 @@ bool is_erasure(std::string_view key);
 struct Expiry {
   Day hide_before = 0;  // 0 keeps every place.
   Day drop_before = 0;
-  Day today = 0;   // For facts, and for records with no day, which start to age now.
+  Day today = 0;   // For records with no day, which start to age now.
   Day latest = 0;  // By any of the shard's clocks, or 0 until all are known.
+  Day drop_facts_before = 0;
   bool operator==(const Expiry&) const = default;
 };
 

@@ -24,6 +24,7 @@ inline const PositionKey kLedgerOfStore{"\037ledger", 0};
 // Only in a backup, as its last entry.
 inline const PositionKey kSourceOfBackup{"\037store", kNoLecture};
 inline constexpr std::uint64_t kSourceStore = 0;
-inline constexpr std::uint64_t kSourceTime = 1;  // When the backup began.
+inline constexpr std::uint64_t kSourceTime = 1;         // When the backup began.
+inline constexpr std::uint64_t kSourceLedgerLines = 2;  // By then, if its ledger was at hand.
 
 }  // namespace convoy::store

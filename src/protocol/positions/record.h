@@ -23,7 +23,8 @@ using WallTime = std::uint64_t;
 // Since 1970, in UTC.
 using Day = std::uint16_t;
 
-// The frame of a place that has been forgotten. It outranks the same save's real one.
+// The frame of a place that has been forgotten. It loses to the same save's real one, since
+// each replica forgets for itself what has expired.
 inline constexpr Frame kNoPosition = std::numeric_limits<Frame>::max();
 
 // One viewing's latest save.
@@ -36,8 +37,13 @@ struct Place {
   auto operator<=>(const Place&) const = default;
 };
 
-// The client of a place that was restored from another store's backup.
+// A place that was restored from another store's backup has a client whose upper half is all ones.
+// The lower half is a hash of its browser, or all ones too if that is unknown.
 inline constexpr std::uint32_t kRestoredClient = std::numeric_limits<std::uint32_t>::max();
+std::uint32_t restored_client(std::uint32_t client);
+// What to store for a browser's number, which must not pass for a restored one.
+std::uint32_t live_client(std::uint32_t client);
+bool is_live(const Place& place);
 
 inline constexpr std::size_t kMostPlaces = 4;
 // Of different viewings. The first is where the student left off.
@@ -89,6 +95,9 @@ PositionRecord merged(const PositionRecord& one, const PositionRecord& other);
 // What a replica that holds `held` merges for `update`.
 std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
                                        const PlaceUpdate& update);
+// The time to give a save of `viewing` that is made at `clock`. It is after every other save in the
+// list, so that no clock decides which place is the oldest.
+WallTime time_of_save(const Places& places, std::uint64_t viewing, WallTime clock);
 // Orders them as `shown` does. While there are too many, the client with the most loses its last,
 // but never the first place, or that of the viewing `spared`.
 Places with_room(std::vector<Place> places, std::uint64_t spared = 0);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 namespace convoy::store {
 namespace {
 
@@ -25,15 +27,20 @@ std::optional<FirstIssuer> issuer_in(const std::optional<Fact>& fact, std::uint6
   return FirstIssuer{id, ballot % 2 == 0};
 }
 
-// kFirstIssuer, and then a key in each shard.
-std::vector<PositionKey> keys_in(const Layout& layout) {
-  std::vector<PositionKey> keys{kFirstIssuer};
-  std::vector<bool> served(layout.shards.size());
-  for (int number = 0; keys.size() <= served.size() - (layout.moving ? 1 : 0); ++number) {
+PositionKey key_of_copy(const Layout& layout, std::size_t shard, std::size_t Route::*side) {
+  for (int number = 0;; ++number) {
     const StudentId name = fmt::format("{} {}", kFirstIssuer.student, number);
-    const std::size_t shard = layout.route(slot_for(name)).source;
-    if (!served[shard]) keys.push_back({name, 0});
-    served[shard] = true;
+    if (layout.route(slot_for(name)).*side == shard) return {name, 0};
+  }
+}
+
+// kFirstIssuer, and a key in each shard. During a move, also those that count once it has ended.
+std::set<PositionKey> keys_in(const Layout& layout) {
+  std::set<PositionKey> keys{kFirstIssuer};
+  for (std::size_t shard = 0; shard < layout.shards.size(); ++shard) {
+    keys.insert(key_of_copy(layout, shard, &Route::target));
+    if (layout.moving && shard + 1 < layout.shards.size())
+      keys.insert(key_of_copy(layout, shard, &Route::source));
   }
   return keys;
 }
@@ -42,7 +49,7 @@ std::vector<PositionKey> keys_in(const Layout& layout) {
 // has a quorum only if all had.
 void ask_every_shard(Time now, StoreClient& client, const std::optional<Written>& written,
                      const PositionStore::Callback& done) {
-  const std::vector<PositionKey> keys = keys_in(client.layout());
+  const std::set<PositionKey> keys = keys_in(client.layout());
   const auto awaited = std::make_shared<std::size_t>(keys.size());
   const auto all = std::make_shared<Result>(Result{.quorum = true});
   const auto gather = [=](Time then, const Result& result) {
@@ -132,8 +139,28 @@ Task<std::optional<FirstIssuer>> await_first_issuer(Session& session,
   }
 }
 
-void copy_first_issuer(Time now, StoreClient& client, const FirstIssuer& first) {
-  ask_every_shard(now, client, choice_of(first), [](Time, const Result&) {});
+void copy_first_issuer(Time now, StoreClient& client, const FirstIssuer& first,
+                       const Copied& copied) {
+  for (const PositionKey& key : keys_in(client.layout())) {
+    client.write(now, key, choice_of(first),
+                 [copied, shard = client.layout().route(slot_for(key.student)).source](
+                     Time, const Result& result) { copied(shard, result); });
+  }
+}
+
+PositionStore::Request copy_of_first_issuer(const Layout& layout, std::size_t shard,
+                                            const FirstIssuer& first) {
+  return {key_of_copy(layout, shard, &Route::source), choice_of(first)};
+}
+
+Task<std::optional<FirstIssuer>> spread_first_issuer(Session& session,
+                                                     std::optional<FirstIssuer> candidate) {
+  const std::optional<FirstIssuer> first = co_await await_first_issuer(session, candidate);
+  if (!first) co_return first;
+  const std::optional<Written> choice = choice_of(*first);
+  const std::set<PositionKey> keys = keys_in(session.layout());
+  for (const PositionKey& key : keys) co_await session.ask(key, choice);
+  co_return first;
 }
 
 }  // namespace convoy::store

@@ -51,7 +51,15 @@ Task<IssuerAnswer> find_first_issuer(Time& now, StoreClient& client,
 // For commands. It tries until the answer is known.
 Task<std::optional<FirstIssuer>> await_first_issuer(Session& session,
                                                     std::optional<FirstIssuer> candidate);
+// The same, and it ends only when every shard holds the choice.
+Task<std::optional<FirstIssuer>> spread_first_issuer(Session& session,
+                                                     std::optional<FirstIssuer> candidate);
 // Gives a copy to each shard that is new or has lost its disks.
-void copy_first_issuer(Time now, StoreClient& client, const FirstIssuer& first);
+using Copied = std::function<void(std::size_t shard, const PositionStore::Result&)>;
+void copy_first_issuer(Time now, StoreClient& client, const FirstIssuer& first,
+                       const Copied& copied);
+// The write that gives one shard its copy.
+PositionStore::Request copy_of_first_issuer(const Layout& layout, std::size_t shard,
+                                            const FirstIssuer& first);
 
 }  // namespace convoy::store

@@ -37,11 +37,34 @@ void IssuerStore::submit(Time now, Request request, Callback done) {
     return waiting_.push_back({request.read_by.value_or(write_by), request, done});
   }
   request.key.student = first_.stored_id(issuer_, request.key.student);
-  client_.submit(
-      now, std::move(request),
-      [this, store = known_in_, done = std::move(done)](Time then, const Result& result) {
-        done(then, store == client_.layout().store ? result : Result());
-      });
+  auto answer = [this, store = known_in_, slot = slot_for(request.key.student),
+                 deadline = now + kWriteDeadline, writes = request.written.has_value(),
+                 done = std::move(done)](Time then, const Result& result) {
+    if (store != client_.layout().store) return done(then, Result());
+    if (!writes || !result.quorum) return done(then, result);
+    acknowledge(then, slot, deadline, result, done);
+  };
+  client_.submit(now, std::move(request), std::move(answer));
+}
+
+void IssuerStore::note_copy(std::size_t shard, const Result& result) {
+  if (result.quorum) copied_[shard] = std::max(copied_[shard], result.intact_since);
+}
+
+// A stored id means somebody only together with the choice. So no write counts in a shard that may
+// have lost that, until it has it again.
+void IssuerStore::acknowledge(Time now, Slot slot, Time deadline, const Result& result,
+                              const Callback& done) {
+  const std::size_t shard = client_.layout().route(slot).source;
+  if (result.intact_since <= copied_[shard]) return done(now, result);
+  Request copy = copy_of_first_issuer(client_.layout(), shard, first_);
+  copy.read_by = std::max(deadline, now + promise::kLongestAnswer);
+  client_.submit(now, std::move(copy),
+                 [=, this, store = known_in_](Time then, const Result& copied) {
+                   if (store != client_.layout().store) return done(then, Result());
+                   note_copy(shard, copied);
+                   done(then, copied.quorum ? result : copied);
+                 });
 }
 
 WallTime IssuerStore::clock(Time now, const PositionKey& key) const {
@@ -53,7 +76,7 @@ Time IssuerStore::poll(Time now) {
   if (knows_first()) {
     if (now >= next_copy_) {
       next_copy_ = now + promise::kSaveInterval;
-      copy_first_issuer(now, client_, first_);
+      copy_first_issuer(now, client_, first_, std::bind_front(&IssuerStore::note_copy, this));
     }
     return next_copy_;
   }

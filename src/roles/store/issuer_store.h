@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "roles/store/first_issuer.h"
 
@@ -27,6 +28,8 @@ class IssuerStore final : public PositionStore, public Actor {
 
   bool knows_first() const { return known_in_ == client_.layout().store; }
   Task<> look(Time now);
+  void note_copy(std::size_t shard, const Result& result);
+  void acknowledge(Time now, Slot slot, Time deadline, const Result& result, const Callback& done);
 
   StoreClient& client_;
   IssuerId issuer_;
@@ -35,6 +38,8 @@ class IssuerStore final : public PositionStore, public Actor {
   Task<> looking_;
   Time next_look_{};
   Time next_copy_{};
+  // By shard: it had its copy of the choice, and still has unless it is in doubt since later.
+  std::map<std::size_t, Time> copied_;
   std::deque<Waiting> waiting_;
 };
 

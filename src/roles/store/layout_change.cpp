@@ -4,6 +4,7 @@
 
 #include "base/core/random.h"
 #include "roles/store/bulk.h"
+#include "roles/store/first_issuer.h"
 #include "roles/store/layout_vote.h"
 #include "roles/store/zone_spread.h"
 
@@ -81,6 +82,7 @@ Session::Command change_layout(Session& session, LayoutChange change, std::uint3
       co_await read_ranges(session, layout.ranges_held(layout.shards.size() - 1),
                            "copying positions to the new shard",
                            std::bind_front(write_entries, std::ref(session)));
+      co_await spread_first_issuer(session, std::nullopt);
       run.before_copy = run.replies;
       advanced = run.copied = true;
     }

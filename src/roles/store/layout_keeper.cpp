@@ -109,6 +109,11 @@ void LayoutKeeper::note_first_day_kept(Day day) {
   save();
 }
 
+void LayoutKeeper::note_passed_time(const pb::PassedTime& time) {
+  *state_.mutable_passed_time() = time;
+  save();
+}
+
 void LayoutKeeper::vote(const pb::Request& request, std::function<void(bool)> answer) {
   const std::uint64_t ballot = request.has_accept() ? request.accept().ballot() : request.prepare();
   if (ballot < state_.promised_ballot()) return answer(false);

@@ -53,6 +53,8 @@ class LayoutKeeper {
   void vouch_for(const Member& member);
   Day first_day_kept() const { return static_cast<Day>(state_.first_day_kept()); }
   void note_first_day_kept(Day day);
+  const pb::PassedTime& passed_time() const { return state_.passed_time(); }
+  void note_passed_time(const pb::PassedTime& time);
   // A prepare or an accept for the layout after the current one. Answers once its word is synced.
   void vote(const pb::Request& request, std::function<void(bool consented)> answer);
   // Unknown unless it has accepted a proposal for the next layout.

@@ -17,6 +17,8 @@ std::string with_checksum(std::string_view line) {
   return fmt::format("{} {:08x}", line, static_cast<std::uint32_t>(name_of(line).first));
 }
 
+std::string_view without_checksum(std::string_view line) { return line.substr(0, line.rfind(' ')); }
+
 bool are_alike(const Naming& one, const Naming& other) {
   return !one || !other || one->id == other->id;
 }
@@ -45,7 +47,8 @@ Ledger::Ledger(std::string name, std::string_view text, Append append)
   for (int number = 1; std::getline(lines, line); ++number) {
     boost::trim(line);
     // Two commands that begin a ledger together each write the header.
-    if (line == kHeader || (number > 1 && (line.empty() || (is_sound(line) && take(line)))))
+    if (line == kHeader ||
+        (number > 1 && (line.empty() || (is_sound(line) && take(without_checksum(line))))))
       continue;
     throw std::runtime_error(
         number == 1 ? fmt::format("{} is no ledger of erasures that this version can read", name_)
@@ -54,7 +57,7 @@ Ledger::Ledger(std::string name, std::string_view text, Append append)
 }
 
 bool Ledger::is_sound(std::string_view line) {
-  return line == with_checksum(line.substr(0, line.rfind(' ')));
+  return line == with_checksum(without_checksum(line));
 }
 
 bool Ledger::take(std::string_view line) {
@@ -63,7 +66,9 @@ bool Ledger::take(std::string_view line) {
   WallTime time = 0;
   std::uint64_t id = 0;
   words >> kind >> time >> std::hex >> id;
+  ++lines_;
   if (kind == "store") {
+    first_lines_.try_emplace(id, lines_);
     stores_[id].insert(time);
     return !words.fail();
   }
@@ -75,8 +80,9 @@ bool Ledger::take(std::string_view line) {
       !std::ranges::all_of(hash, [](unsigned char digit) { return std::isxdigit(digit) != 0; })) {
     return false;
   }
-  WallTime& known = erasures_[id == 0 ? Naming() : first][boost::algorithm::unhex(hash)];
-  known = std::max(known, time);
+  Line erasure{time, lines_};
+  words >> erasure.store;
+  erasures_[id == 0 ? Naming() : first].emplace(boost::algorithm::unhex(hash), erasure);
   return true;
 }
 
@@ -96,21 +102,28 @@ bool Ledger::covers(std::uint64_t store, WallTime since) const {
   return found != stores_.end() && (since == 0 || found->second.contains(since));
 }
 
-WallTime Ledger::erased_at(const StudentId& stored, const Naming& naming) const {
+WallTime Ledger::erased_at(const StudentId& stored, const Naming& naming,
+                           const Filter& counts) const {
   WallTime latest = 0;
   for (const auto& [theirs, erasures] : erasures_) {
     const StudentId id = are_alike(theirs, naming) ? stored : theirs->translated(stored, *naming);
-    const auto found = erasures.find(erasure_key(id).student);
-    if (found != erasures.end()) latest = std::max(latest, found->second);
+    for (auto [next, end] = erasures.equal_range(erasure_key(id).student); next != end; ++next) {
+      if (!counts || counts(next->second)) latest = std::max(latest, next->second.time);
+    }
   }
   return latest;
+}
+
+bool Ledger::precedes(const Line& erasure, std::uint64_t store) const {
+  return erasure.store != 0 && first_lines_.contains(store) &&
+         erasure.number < first_lines_.at(store);
 }
 
 Erasures Ledger::erasures_under(const Naming& naming) const {
   Erasures all;
   for (const auto& [theirs, erasures] : erasures_) {
     if (!are_alike(theirs, naming)) continue;
-    for (const auto& [hash, time] : erasures) all[hash] = std::max(all[hash], time);
+    for (const auto& [hash, line] : erasures) all[hash] = std::max(all[hash], line.time);
   }
   return all;
 }
@@ -124,12 +137,13 @@ std::string Ledger::describe() const {
                      fmt::gmtime(static_cast<std::time_t>(last / 1'000'000)));
 }
 
-void Ledger::add(const Erasures& erasures, const Naming& naming) {
+void Ledger::add(const Erasures& erasures, const Naming& naming, std::uint64_t made_now_in) {
   const FirstIssuer first = naming.value_or(FirstIssuer());
   std::vector<std::string> lines;
   for (const auto& [hash, time] : erasures) {
     lines.push_back(fmt::format("erased {} {:016x} {:d} {}", time, first.id,
                                 first.shares_with_no_issuer, boost::algorithm::hex_lower(hash)));
+    if (made_now_in != 0) lines.back() += fmt::format(" {:016x}", made_now_in);
   }
   write(lines);
 }

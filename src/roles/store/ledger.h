@@ -33,6 +33,15 @@ class Ledger {
   // Adds whole lines to the file and syncs it, or throws.
   using Append = std::function<void(const std::string&)>;
 
+  // One erasure. The order of the lines is evidence that no clock can change.
+  struct Line {
+    WallTime time = 0;
+    std::size_t number = 0;
+    // The store in which it was then made. 0 if it was made earlier, or 0.5.0 wrote the line.
+    std::uint64_t store = 0;
+  };
+  using Filter = std::function<bool(const Line&)>;
+
   // Throws std::runtime_error if `text` is damaged. It is empty if there is no file yet.
   Ledger(std::string name, std::string_view text, Append append);
 
@@ -43,13 +52,17 @@ class Ledger {
   // Whether it has every erasure of that store. `since` is the store's kLedgerOfStore, if known.
   bool covers(std::uint64_t store, WallTime since = 0) const;
   // When the student who has that id under `naming` was last erased, or 0.
-  WallTime erased_at(const StudentId& stored, const Naming& naming) const;
+  WallTime erased_at(const StudentId& stored, const Naming& naming,
+                     const Filter& counts = nullptr) const;
+  // Whether it was made in another store, before the ledger took this one on.
+  bool precedes(const Line& erasure, std::uint64_t store) const;
+  std::size_t lines() const { return lines_; }
   Erasures erasures_under(const Naming& naming) const;
   // How many it has, and the last one's date.
   std::string describe() const;
 
   // Each of these throws what `append` does.
-  void add(const Erasures& erasures, const Naming& naming);
+  void add(const Erasures& erasures, const Naming& naming, std::uint64_t made_now_in = 0);
   // Adds only those of a later day than it has. A store's times may be ahead of the clock.
   void add_missing(Erasures erasures, const Naming& naming);
   // Returns the store's kLedgerOfStore from now on.
@@ -63,7 +76,9 @@ class Ledger {
   Append append_;
   bool exists_;
   std::map<std::uint64_t, std::set<WallTime>> stores_;
-  std::map<Naming, Erasures> erasures_;
+  std::map<std::uint64_t, std::size_t> first_lines_;  // Of each store.
+  std::map<Naming, std::multimap<StudentId, Line>> erasures_;
+  std::size_t lines_ = 0;
 };
 
 // Reads the whole store, and shows it to `take`. Then it gives the ledger the store's erasures, and

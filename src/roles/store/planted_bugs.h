@@ -20,6 +20,7 @@ enum class Bug : std::uint8_t {
   kCopyTwoOfFive,
   kCopyEmptyPeers,
   kTrustNewcomers,
+  kBelieveClockJumps,
 };
 
 #ifdef CONVOY_PLANTED_BUGS

@@ -32,7 +32,7 @@ Replica::Replica(Network& network, Disk& disk, ReplicaSettings settings, std::ui
       settings_(std::move(settings)),
       random_(entropy),
       keeper_(disk, settings_.self, [this](Time now, bool saved) { on_saved(now, saved); }),
-      retention_(disk, settings_.retention),
+      retention_(disk, settings_.retention, keeper_.passed_time()),
       caller_(
           network, keeper_.layout(), [this](Time now, const Layout& newer) { hear_of(now, newer); },
           kPatience),
@@ -68,13 +68,21 @@ Phase Replica::reported_phase() const {
   return hung ? Phase::kDiskFailed : phase();
 }
 
+void Replica::keep_time() {
+  retention_.read_clocks();
+  if (disk_failed_ || !layout().known()) return;
+  if (const auto time = retention_.time_to_store(keeper_.passed_time()))
+    keeper_.note_passed_time(*time);
+}
+
 Time Replica::poll(Time now) {
+  keep_time();
   if (!seat_ && !peers_.empty()) leave_seat();
   if (keeper_.is_new()) join_store(now);
   if (phase() != Phase::kServing) network_.hurry();
   if (layout_seen_ != layout().number && !disk_failed_) take_seat(now);
   if (now >= next_contact_) keep_in_touch(now);
-  if (seat_ && now >= next_search_) look_for_members(now);
+  if (seat_ && now >= next_search_) look_for_members(now, *seat_);
   const Time next = seat_ ? std::min(advance_peers(now, *seat_), next_search_) : kNever;
   return std::min({caller_.poll(now), next_contact_, next});
 }
@@ -218,6 +226,22 @@ Seats Replica::peers_where(bool (Follower::*holds)() const) const {
   return seats;
 }
 
+// With its own disk lost, an old copy and a replica that missed the shard's growth pass for the
+// whole shard. Only the config can show that there are more. Any of those would tell it a newer
+// layout.
+std::vector<Address> Replica::unheard_newcomers(Seat own) const {
+  const std::optional<Seat> configured = settings_.first_layout.seat_of(settings_.self);
+  if (!configured || keeper_.is_source_as(member_)) return {};
+  std::vector<Address> others = addresses_of(settings_.first_layout.shard_of(*configured));
+  if (others.size() <= layout().shard_of(own).size()) return {};
+  std::erase_if(others,
+                [this](const Address& address) { return layout().seat_of(address).has_value(); });
+  const bool heard = std::ranges::any_of(
+      others, [this](const Address& address) { return caller_.seen(address).store.has_value(); });
+  if (heard && keeper_.is_current(layout().store, layout().number)) return {};
+  return others;
+}
+
 // A quorum of serving peers has every write, whatever became of the other disks. Failing that it
 // must trust peers that restarted too, of which one may have an old disk. That is safe only if its
 // own disk is sound. So it waits for each peer that may add something: for as long as that peer
@@ -235,9 +259,14 @@ void Replica::catch_up(Time now, Seat own) {
   const Seats awaited = (voters_of(shard) & ~level & ~excused).reset(own.index);
   const bool enough =
       is_quorum(shard, serving) || planted(Bug::kSkipCatchUp) ||
-      (awaited.none() && is_enough_to_copy(shard, Seats(level).set(own.index), serving));
+      (awaited.none() && is_enough_to_copy(shard, Seats(level).set(own.index), serving) &&
+       unheard_newcomers(own).empty());
   if (!enough && now >= next_complaint_) {
     next_complaint_ = now + kComplaintPeriod;
+    if (const std::vector<Address> unheard = unheard_newcomers(own); !unheard.empty()) {
+      spdlog::warn("store: by store.shards this shard may have grown, so it waits for one of {}",
+                   fmt::join(unheard, ", "));
+    }
     for (const auto& peer : peers_) {
       if (!peer || peer->level()) continue;
       spdlog::info("store: catching up from {}: {:.0f}%", peer->peer().member.address,
@@ -319,7 +348,7 @@ void Replica::keep_in_touch(Time now) {
 }
 
 // A member may return with an empty disk, and with a config that does not name this shard.
-void Replica::look_for_members(Time now) {
+void Replica::look_for_members(Time now, Seat own) {
   next_search_ = now + kSeekPeriod;
   for (const Shard& shard : layout().shards) {
     for (const Member& member : shard) {
@@ -327,6 +356,14 @@ void Replica::look_for_members(Time now) {
       if (caller_.seen(member.address).link == 0) caller_.probe(now, member.address);
       caller_.insist(now, member.address);
     }
+  }
+  for (const Address& address : unheard_newcomers(own)) caller_.probe(now, address);
+  // Replaced nodes that return empty would found another store, where old configs look for this
+  // one.
+  for (const Member& member : layout().shard_of(own)) {
+    const Address& retired = member.replaced;
+    if (!retired.empty() && !layout().seat_of(retired) && caller_.seen(retired).link == 0)
+      caller_.probe(now, retired);
   }
 }
 

@@ -71,6 +71,7 @@ class Replica final : public LinkHandler, public Actor {
   }
   Phase phase() const;
   Phase reported_phase() const;
+  void keep_time();
   void on_saved(Time now, bool saved);
   void on_disk_error(Time now);
   void leave_seat();
@@ -82,10 +83,11 @@ class Replica final : public LinkHandler, public Actor {
   void save_cursors();
   void tidy_disk();
   void keep_in_touch(Time now);
-  void look_for_members(Time now);
+  void look_for_members(Time now, Seat own);
   Task<> finish_vote(Time now);
   Time advance_peers(Time now, Seat own);
   void scrub(Time now, Seat own);
+  std::vector<Address> unheard_newcomers(Seat own) const;
   void catch_up(Time now, Seat own);
   Seats peers_where(bool (Follower::*holds)() const) const;
 

@@ -13,7 +13,9 @@ namespace {
 
 using Result = PositionStore::Result;
 
-bool is_live(const Place& place) { return place.client != kRestoredClient; }
+bool lists(const Places& places, const Place& place) {
+  return std::ranges::count(places, place.viewing, &Place::viewing) > 0;
+}
 
 // Each list keeps its order. Between them live places come first, and then later ones.
 std::vector<Place> interleaved(std::span<const Place> preferred, std::span<const Place> other) {
@@ -37,16 +39,15 @@ std::vector<Place> interleaved(std::span<const Place> preferred, std::span<const
 }
 
 // Only a first place that the store lacks shows that it has lost any. Otherwise the backup's may be
-// ones that the student has gone on from, so they push out no live place.
-Places trimmed(std::vector<Place> all, const Places& stored) {
-  const auto is_held = [&](const Place& place) {
-    return std::ranges::count(stored, place.viewing, &Place::viewing) > 0;
+// ones that the student has gone on from, so they push out no live place. Nobody has gone on from a
+// place that both lists have.
+Places trimmed(std::vector<Place> all, const Places& stored, const Places& backed_up) {
+  const auto stays = [&](const Place& place) {
+    return lists(stored, place) &&
+           (lists(backed_up, place) || (lists(stored, all.front()) && is_live(place)));
   };
-  while (all.size() > kMostPlaces) {
-    auto last = std::prev(all.end());
-    while (is_held(all.front()) && is_held(*last) && is_live(*last)) --last;
-    all.erase(last);
-  }
+  while (all.size() > kMostPlaces)
+    all.erase(std::prev(std::find_if_not(all.rbegin(), all.rend(), stays).base()));
   return with_room(std::move(all));
 }
 
@@ -55,7 +56,8 @@ WallTime time_in(const Erasures& erasures, const StudentId& student) {
   return found == erasures.end() ? 0 : found->second;
 }
 
-Places joined(bool own, const PositionRecord& stored, const PositionRecord& backed_up) {
+std::vector<Place> worth_keeping(bool own, const PositionRecord& stored,
+                                 const PositionRecord& backed_up) {
   const bool later = own && backed_up.revision > stored.revision;
   Places preferred = (later ? backed_up : stored).shown();
   const Places other = (later ? stored : backed_up).shown();
@@ -64,9 +66,12 @@ Places joined(bool own, const PositionRecord& stored, const PositionRecord& back
   const bool one_history = own && stored.revision.generation == backed_up.revision.generation &&
                            stored.revision.generation != 0 && stored.revision > backed_up.revision;
   if (one_history && !preferred.empty() && !other.empty() && preferred[0].time >= other[0].time)
-    return preferred;
-  return trimmed(interleaved({preferred.data(), preferred.size()}, {other.data(), other.size()}),
-                 stored.shown());
+    return {preferred.begin(), preferred.end()};
+  return interleaved({preferred.data(), preferred.size()}, {other.data(), other.size()});
+}
+
+Places joined(bool own, const PositionRecord& stored, const PositionRecord& backed_up) {
+  return trimmed(worth_keeping(own, stored, backed_up), stored.shown(), backed_up.shown());
 }
 
 struct Restorer {
@@ -84,11 +89,27 @@ struct Restorer {
   std::uint64_t outranked = 0;
   std::uint64_t erased = 0;
   std::uint64_t expired = 0;
+  WallTime began = 0;
+  std::uint64_t deleted = 0;
+  std::set<StudentId> in_doubt;
+  std::uint64_t unfit = 0;
+  std::string names_of_unfit;
+
+  // When the student was last erased, as far as that proves this store's own saves to be covered.
+  // An earlier store's erasure covers none of them, and one that is dated after `now` had a clock
+  // that cannot be compared with theirs.
+  WallTime erased_here(const StudentId& student, WallTime now) const {
+    return ledger.erased_at(student, naming, [&](const Ledger::Line& line) {
+      return (line.time <= now || line.store == 0) &&
+             !ledger.precedes(line, session.layout().store);
+    });
+  }
 
   // An erasure that only another store's backup knows of deletes no live save.
   Places spared(const StudentId& student, const PositionRecord& stored) const {
-    const WallTime any = ledger.erased_at(student, naming);
-    const WallTime restored = std::max(any, time_in(backup.erasures, student));
+    const WallTime any = erased_here(student, began);
+    const WallTime restored =
+        std::max(ledger.erased_at(student, naming), time_in(backup.erasures, student));
     Places left;
     for (Place place : stored.shown()) {
       const WallTime erased = is_live(place) ? any : restored;
@@ -100,14 +121,42 @@ struct Restorer {
     return left;
   }
 
-  // Blanks the places that an erasure at that time covers. True if it leaves none.
-  bool apply_erasure(PositionRecord& backed_up, WallTime erased) const {
+  // Blanks the places that an erasure at that time covers. True if it leaves none. No place counts
+  // as saved after `saved_by`, unless that is 0.
+  static bool apply_erasure(PositionRecord& backed_up, WallTime erased, WallTime saved_by) {
     for (Place& place : backed_up.places) {
-      // No clock that was ahead lets a place outlive an erasure from after the backup.
-      const WallTime saved = backup.began == 0 ? place.time : std::min(place.time, backup.began);
+      const WallTime saved = saved_by == 0 ? place.time : std::min(place.time, saved_by);
       if (erased > backed_up.erased && saved <= erased) place.frame = kNoPosition;
     }
     return erased != 0 && !backed_up.place();
+  }
+
+  // The same for the ledger's erasures. It goes by their times only where its order tells nothing.
+  bool apply_ledger(const StudentId& student, PositionRecord& backed_up) const {
+    const WallTime latest = ledger.erased_at(student, backup.first_issuer);
+    if (latest == 0) return false;
+    const std::uint64_t store = backup.store.value_or(0);
+    if (!ledger.covers(store, backup.ledger_since))
+      return apply_erasure(backed_up, latest, backup.began);
+    const WallTime after_backup =
+        ledger.erased_at(student, backup.first_issuer, [&](const Ledger::Line& line) {
+          return line.store != 0 && line.number > backup.ledger_lines.value_or(ledger.lines());
+        });
+    const WallTime since_its_store =
+        ledger.erased_at(student, backup.first_issuer,
+                         [&](const Ledger::Line& line) { return !ledger.precedes(line, store); });
+    apply_erasure(backed_up, after_backup, after_backup);
+    apply_erasure(backed_up, since_its_store, backup.began);
+    // Earlier stores' erasures cover only what was restored into that one.
+    const Places before = backed_up.places;
+    apply_erasure(backed_up, latest, backup.began);
+    for (std::size_t index = 0; index < before.size(); ++index) {
+      Place& place = backed_up.places[index];
+      if (is_live(place)) place.frame = before[index].frame;
+      place.time = std::max(place.time, latest + 1);
+    }
+    backed_up.erased = std::max(backed_up.erased, latest);
+    return !backed_up.place();
   }
 
   Task<Result> revise_until_done(Revising& task) {
@@ -128,6 +177,12 @@ struct Restorer {
     const Result stored = co_await session.ask(task.key);
     const PositionRecord held = stored.record.value_or(PositionRecord());
     const Places left = spared(task.key.student, held);
+    if (renew) {
+      const StudentId& student = task.key.student;
+      deleted += held.shown().size() - left.size();
+      if (!left.empty() && erased_here(student, kLatestEpoch) > erased_here(student, began))
+        in_doubt.insert(without_prefix(student));
+    }
     if (renew ? left.empty() : left == held.shown()) co_return;
     task.edit = [&](Time, const auto& record) { return spared(task.key.student, record); };
     task.day = held.day;
@@ -138,6 +193,7 @@ struct Restorer {
   // whole records of earlier generations, so those with a later save first get a new one. So does a
   // list that a viewing makes meanwhile, which is why they are all read again afterwards.
   Task<> mend_erasures() {
+    began = session.clock(session.now, {});
     std::string erased_students_records;
     const auto take = [&](const std::string& entries) {
       for (const auto& [key, value] : unpack_trusted(entries)) {
@@ -169,7 +225,8 @@ struct Restorer {
     for (const auto& [hash, time] : wanted) {
       if (found.erasures.contains(hash) && found.erasures.at(hash) >= time) continue;
       const WallTime clock = session.clock(session.now, {hash, 0});
-      PositionRecord erasure = erasure_at(std::min(std::max(time, generations[hash]), clock - 1));
+      PositionRecord erasure =
+          erasure_at(std::min(std::max(std::min(time, began), generations[hash]), clock - 1));
       erasure.erased = time;
       append_entry(lacking, encode_key({hash, kErasures}), encode_value(erasure));
     }
@@ -190,10 +247,12 @@ struct Restorer {
     if (!record) return {};
     for (Place& place : record->places) {
       if (record->erased != 0) place.time = std::max(place.time, record->erased + 1);
-      if (!own) place.client = kRestoredClient;
     }
     const bool had_place = record->place().has_value();
-    const bool gone = apply_erasure(*record, ledger.erased_at(key.student, backup.first_issuer));
+    const bool gone = apply_ledger(key.student, *record);
+    for (Place& place : record->places) {
+      if (!own) place.client = restored_client(place.client);
+    }
     if (!gone) record = decode_value(retention.kept(entry.key, encode_value(*record)));
     if (gone || !record) {
       (gone ? erased : expired) += had_place ? 1 : 0;
@@ -218,21 +277,37 @@ struct Restorer {
     }
     const PositionRecord held = stored.record.value_or(PositionRecord());
     if (const bool had_place = backed_up.place().has_value();
-        apply_erasure(backed_up, held.erased)) {
+        apply_erasure(backed_up, held.erased, backup.began)) {
       erased += had_place ? 1 : 0;
       co_return;
     }
+    std::vector<Place> wanted = worth_keeping(own, held, backed_up);
     const bool has_all = joined(own, held, backed_up) == held.shown();
     if (stored.record && !(has_all && (written ? held.settled() : held.day >= backed_up.day))) {
-      const auto edit = [this, backed_up](Time, const PositionRecord& record) mutable {
-        apply_erasure(backed_up, record.erased);
+      const auto edit = [this, backed_up, &wanted](Time, const PositionRecord& record) mutable {
+        apply_erasure(backed_up, record.erased, backup.began);
+        // It may be called again on its own result, which has room for all that is left.
+        if (auto all = worth_keeping(own, record, backed_up); all.size() >= wanted.size())
+          wanted = std::move(all);
         return joined(own, record, backed_up);
       };
       Revising task{
           .key = key, .edit = edit, .known = stored, .day = std::max(held.day, backed_up.day)};
       stored = co_await revise_until_done(task);
     }
-    count(backed_up, stored.record.value_or(PositionRecord()));
+    const PositionRecord result = stored.record.value_or(PositionRecord());
+    count(backed_up, result);
+    if (wanted.size() > kMostPlaces) name_unfit(key, wanted, result.shown());
+  }
+
+  void name_unfit(const PositionKey& key, const std::vector<Place>& wanted, const Places& kept) {
+    std::vector<Frame> frames;
+    for (const Place& place : wanted) {
+      if (!lists(kept, place)) frames.push_back(place.frame);
+    }
+    unfit += frames.size();
+    names_of_unfit += fmt::format("\n  {}, lecture {}: frame {}", without_prefix(key.student),
+                                  key.lecture, fmt::join(frames, ", frame "));
   }
 
   void count(const PositionRecord& backed_up, const PositionRecord& stored) {
@@ -242,6 +317,10 @@ struct Restorer {
     const auto found = std::ranges::find_if(kept, [&](const Place& place) {
       return place.viewing == wanted.viewing && place.sequence == wanted.sequence;
     });
+    const auto is_earlier = [&](const Place& place) {
+      return place.viewing != wanted.viewing && place.time < wanted.time;
+    };
+    if (!kept.empty() && std::ranges::all_of(kept, is_earlier)) return;  // It did not fit.
     ++(kept.empty()            ? expired
        : found == kept.end()   ? outranked
        : found == kept.begin() ? restored
@@ -257,6 +336,19 @@ struct Restorer {
           std::pair(expired, "they are older than store.retention_days")}) {
       if (number > 0) text += fmt::format("\nleft out {} positions, as {}", number, why);
     }
+    if (unfit > 0) {
+      text += fmt::format("\nleft out {} places, as only {} fit in a lecture:{}", unfit,
+                          kMostPlaces, names_of_unfit);
+    }
+    if (deleted > 0)
+      text +=
+          fmt::format("\ndeleted {} places from the store, as their students were erased", deleted);
+    if (!in_doubt.empty()) {
+      text += fmt::format(
+          "\nkept the store's places of these students, whose erasures are dated in the future. "
+          "Erase again any who has not come back since: {}",
+          fmt::join(in_doubt, ", "));
+    }
     return text + '\n' + ledger.describe();
   }
 };
@@ -271,6 +363,8 @@ void BackupSummary::add(std::string_view entries) {
     if (student_of(entry.key) != kSourceOfBackup.student || !fact) continue;
     store = fact->entries[kSourceStore];
     began = fact->entries[kSourceTime];
+    if (fact->entries.contains(kSourceLedgerLines))
+      ledger_lines = fact->entries[kSourceLedgerLines];
   }
 }
 
@@ -292,8 +386,7 @@ Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
                     why));
   }
   Restorer job{session, ledger, backup, Random(seed)};
-  job.naming = co_await await_first_issuer(session, backup.first_issuer);
-  if (job.naming) copy_first_issuer(session.now, session.client(), *job.naming);
+  job.naming = co_await spread_first_issuer(session, backup.first_issuer);
   if (job.naming && backup.first_issuer && job.naming->id != backup.first_issuer->id) {
     job.source = *backup.first_issuer;
     const IssuerId preferred = backup.preferred_issuer.value_or(job.source.id);

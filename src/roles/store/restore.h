@@ -11,6 +11,7 @@ struct BackupSummary : Findings {
 
   std::optional<std::uint64_t> store;  // Its source's identity, if it says.
   WallTime began = 0;
+  std::optional<std::size_t> ledger_lines;  // When it began, if it says.
   // The plain ids may be two platforms'. If the store parts those, they go to this one.
   std::optional<IssuerId> preferred_issuer;
   Forgetting forgetting;

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/core/paced_clock.h"
 #include "protocol/positions/disk.h"
 #include "roles/store/layout.h"
 #include "roles/store/store.pb.h"
@@ -9,16 +10,26 @@
 namespace convoy::store {
 
 struct RetentionSettings {
-  Day days = 0;                                        // 0 keeps positions for ever.
-  std::function<Day()> today = [] { return Day{0}; };  // With 0, records are given no day.
+  struct Clocks {
+    Time monotonic{};
+    Duration wall{};  // Since 1970. With 0, records are given no day.
+  };
+  Day days = 0;  // 0 keeps positions for ever.
+  std::function<Clocks()> clocks = [] { return Clocks(); };
 };
 
 // Agrees with the shard's other replicas which days have expired, and tells the disk. A day expires
-// only when all of them want it to, so one wrong clock or config deletes nothing. It is kept again
-// once all of them want that.
+// only when all of them want it to, so one wrong config deletes nothing. They may share one clock,
+// so most of them must also have seen the time pass. A day is kept again once all of them want
+// that.
 class Retention {
  public:
-  Retention(Disk& disk, RetentionSettings settings) : disk_(disk), settings_(std::move(settings)) {}
+  Retention(Disk& disk, RetentionSettings settings, const pb::PassedTime& stored);
+
+  // All else goes by the last reading, so nothing is dated by one that the paced clock has missed.
+  void read_clocks();
+  // What the disk should hold in place of `stored`, if that is outdated.
+  std::optional<pb::PassedTime> time_to_store(const pb::PassedTime& stored) const;
 
   // Until then its changes are not for a peer, which could merge an expired record over a new one.
   bool knows_what_has_expired() const;
@@ -39,15 +50,27 @@ class Retention {
     Day in_force = 0;  // The first that it does keep.
     Day today = 0;     // 0 if it does not say.
     Day stored = 0;
+    Day proven = 0;  // Today, by its paced clock. 0 if it does not say.
     Time heard;
   };
 
+  void take_peers_time();
   Day wanted() const;
-  // By its own clock, unless that is ahead of all its peers'.
+  Day first_day_kept_on(Day day) const;
+  // The latest that a majority has reached, of itself and the peers that it has heard.
+  Day reached_by_most(Day own, Day Peer::*theirs) const;
+  // By its own clock, unless that is ahead of all its peers', or behind most.
   Day today(Time now) const;
 
   Disk& disk_;
   RetentionSettings settings_;
+  PacedClock paced_;
+  bool vouched_;  // A new disk's paced clock is only a guess until it has heard its peers'.
+  Day today_ = 0;
+  Day proven_ = 0;
+  // When the clock goes back this stays, for one period. No write is dated before it.
+  Day latest_proven_;
+  Day days_behind_;
   std::vector<std::optional<Peer>> peers_;  // Empty until one is heard.
   bool has_heard_enough_ = false;
   Expiry expiry_;

@@ -134,7 +134,7 @@ Session::Command erase_student(Session& session, Student student, Ledger& ledger
     }
     std::string entries;
     for (const StudentId& id : ids_of(student)) {
-      ledger.add({{erasure_key(id).student, time}}, student.naming);
+      ledger.add({{erasure_key(id).student, time}}, student.naming, session.layout().store);
       append_entry(entries, encode_key(erasure_key(id)),
                    encode_value(erasure_at(latest + kClockMargin / 1us)));
     }

@@ -85,7 +85,7 @@ TEST(Updates, AdvanceOnlyAPlaceThatIsListedAndNeverSetItBack) {
   EXPECT_EQ(accepted(held, {{3, 6, 110}}), std::nullopt);
   EXPECT_EQ(accepted(held, {{2, 5, 210}}), std::nullopt);
   EXPECT_EQ(accepted(held, {{2, 6, 10, 40}}).value().places,
-            (Places{{1, 5, 100, 50}, {2, 6, 10, 50}}));
+            (Places{{1, 5, 100, 50}, {2, 6, 10, 51}}));
 }
 
 TEST(Room, IsMadeByTheClientWithMostPlacesAndOtherwiseByTheLast) {

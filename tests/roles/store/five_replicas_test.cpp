@@ -341,6 +341,34 @@ TEST(Growing, KeepsSavesThatOnlyTwoOfTheThreeHeld) {
   EXPECT_EQ(shard.node("c0").stats().layout_number, 4);
 }
 
+TEST(Growing, AnEmptyDiskAnOldCopyAndAReplicaThatWasAwayDoNotServeAsTheOldThree) {
+  Shard shard(3);
+  const SimulatedDisk::Contents old = shard.node("b0").disk().contents;
+  shard.stop({"c0"});
+  ASSERT_TRUE(shard.run(kGrowth).success);
+  ASSERT_TRUE(shard.saves(2));
+  shard.stop(kFive);
+  shard.restart_client();
+  for (auto& [name, node] : shard.nodes) node.configure({kFive});
+  shard.give_disk("a0");
+  shard.give_disk("b0", old);
+  shard.start({"c0"});
+  shard.world.run_for(15s);
+  EXPECT_FALSE(shard.read(key(1)).quorum);
+  shard.start({"d0", "e0"});
+  ASSERT_TRUE(shard.run_until_ready(kFive));
+  EXPECT_EQ(shard.read_many(kKeys, 2), kKeys);
+}
+
+TEST(Growing, AConfigThatNamesFiveTooEarlyStopsNoShardOfThreeWhileASpareAnswers) {
+  Shard shard(3);
+  shard.stop(kFive);
+  for (auto& [name, node] : shard.nodes) node.configure({kFive});
+  shard.give_disk("a0");
+  shard.start({"b0", "c0", "d0"});
+  EXPECT_TRUE(shard.run_until_ready({"a0", "b0", "c0"}));
+}
+
 TEST(Growing, OutlastsTheDeathOfItsCommandAndOfAnyNodeAtEachStep) {
   for (const std::uint64_t layout : {2, 3, 4}) {
     for (const Address& victim : kFive) {

@@ -183,8 +183,7 @@ TEST_P(Identity, ACommandThatFirstHearsAnOldDiskStillFindsTheStore) {
   EXPECT_TRUE(job.session().outcome().value().success);
 }
 
-TEST(StrayStore, OnReplacedNodesTakesNoClientFromTheRealOneDuringAnOutage) {
-  StoreCluster cluster;
+void replace_and_clear_every_node(StoreCluster& cluster) {
   ASSERT_EQ(cluster.write_many(kKeys), kKeys);
   for (const Address& leaving : kFirstShard) {
     cluster.node("new-" + leaving);
@@ -197,9 +196,24 @@ TEST(StrayStore, OnReplacedNodesTakesNoClientFromTheRealOneDuringAnOutage) {
     cluster.node(address).stop();
     cluster.node(address).disk().contents = {};
   }
+}
+
+TEST(StrayStore, IsNotFoundedOnReplacedNodesWhileTheRealOneRuns) {
+  StoreCluster cluster;
+  replace_and_clear_every_node(cluster);
+  cluster.world.run_for(10s);
+  for (const Address& address : kFirstShard) cluster.node(address).start();
+  cluster.world.run_for(5s);
+  cluster.restart_client();
+  EXPECT_EQ(cluster.read_many(kKeys), kKeys);
+}
+
+TEST(StrayStore, OnReplacedNodesTakesNoClientFromTheRealOneDuringAnOutage) {
+  StoreCluster cluster;
+  replace_and_clear_every_node(cluster);
+  for (const Address& address : kFirstShard) cluster.node("new-" + address).host().freeze();
   for (const Address& address : kFirstShard) cluster.node(address).start();
   ASSERT_TRUE(cluster.run_until_ready(kFirstShard));
-  for (const Address& address : kFirstShard) cluster.node("new-" + address).host().freeze();
   cluster.world.run_for(30s);
   EXPECT_FALSE(cluster.read(key(1)).quorum);
   for (const Address& address : kFirstShard) cluster.node("new-" + address).host().wake();

@@ -186,6 +186,31 @@ TEST(Issuers, OneShardsOutageOrLossTouchesOnlyItsOwnStudents) {
   }
 }
 
+TEST(Issuers, AShardThatIsAddedWhileNoEdgeRunsKnowsTheFirst) {
+  OperatedStore cluster;
+  Platform(cluster, kOld).save(100);
+  for (const Address& address : StoreCluster::shard(1)) cluster.node(address);
+  cluster.run<change_layout>(StoreCluster::shard(1), 1);
+  lose_disks(cluster, 0);
+  EXPECT_EQ(cluster.first_issuer(), FirstIssuer{id_of_issuer(kOld)});
+}
+
+TEST(Issuers, ARefilledShardKnowsTheFirstBeforeASaveInItIsAcknowledged) {
+  StoreCluster cluster(2);
+  Platform(cluster, kOld).save(100);
+  cluster.read(kSeventeen);
+  const std::size_t shard =
+      shard_of(cluster, {FirstIssuer{id_of_issuer(kOld)}.stored_id(id_of_issuer(kNew), "17")});
+  {
+    Platform next(cluster, kNew);
+    next.save(400);
+    lose_disks(cluster, shard);
+    next.save(500);
+  }
+  lose_disks(cluster, 1 - shard);
+  EXPECT_EQ(Platform(cluster, kNew).place(), 500U);
+}
+
 TEST(Issuers, ABackupKeepsThemApartInANewStoreWhicheverStartsFirst) {
   const PositionKey eighteen{"18", 7};
   OperatedStore lost;

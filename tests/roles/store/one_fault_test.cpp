@@ -51,10 +51,7 @@ class OneFault : public ::testing::Test {
     SimulatedDisk disk(host, cluster.world.random());
     disk.contents = cluster.node("c0").disk().contents;
     store::Replica replica(host, disk,
-                           {.self = "c0",
-                            .first_layout = store::first_layout(cluster.shards),
-                            .retention = {0, [] { return Day{}; }}},
-                           7);
+                           {.self = "c0", .first_layout = store::first_layout(cluster.shards)}, 7);
     host.add_actor(replica);
     cluster.world.run_for(3s);
     host.kill();

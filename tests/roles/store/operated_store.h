@@ -138,7 +138,13 @@ class OperatedStore : public StoreCluster {
   // That of the operator and of `play`. It is set to the morning of the replicas' day.
   WallTime clock() const { return clock_at_start_ + world.now().time_since_epoch() / 1us; }
   void set_clock(WallTime time) { clock_at_start_ = time - world.now().time_since_epoch() / 1us; }
+  // The days up to a later one really pass.
   void set_day(Day day) {
+    for (auto& [name, node] : nodes) node.days_passed += std::max(day - day_, 0);
+    day_ = day;
+    step_clocks_to(day);
+  }
+  void step_clocks_to(Day day) {
     for (auto& [name, node] : nodes) node.today = day;
     if (store::day_of_epoch(clock()) != day) set_clock(store::epoch_of_day(day) + 6h / 1us);
     world.run_for(4s);
@@ -159,6 +165,7 @@ class OperatedStore : public StoreCluster {
     return outcome.message;
   }
 
+  Day day_ = 0;
   WallTime clock_at_start_ = store::epoch_of_day(20'000);
 };
 

@@ -269,7 +269,7 @@ TEST(Restoring, PushesOutNoLivePlaceForAnEarlierOrAnotherStoresOne) {
   }
 }
 
-TEST(Restoring, PushesOutALivePlaceOnlyIfItsOwnGoesOnTop) {
+TEST(Restoring, PushesOutNoPlaceThatTheStoreAndTheBackupBothHold) {
   for (const bool went_back : {false, true}) {
     Store store;
     for (const Frame frame : {1, 2, 3, 4}) store.play(frame, kAda, /*continues=*/false);
@@ -282,8 +282,55 @@ TEST(Restoring, PushesOutALivePlaceOnlyIfItsOwnGoesOnTop) {
     if (!went_back) store.play(6);
     store.restore(backup);
     EXPECT_EQ(store.places(),
-              (went_back ? std::vector<Frame>{5, 4, 3, 2} : std::vector<Frame>{6, 3, 2, 1}));
+              (went_back ? std::vector<Frame>{5, 3, 2, 1} : std::vector<Frame>{6, 3, 2, 1}));
   }
+}
+
+TEST(Restoring, NamesEveryPlaceThatDoesNotFit) {
+  Store lost(1, 2);
+  for (const Frame frame : {1, 2, 3, 4}) lost.play(frame, kAda, /*continues=*/false);
+  Store store;
+  for (const Frame frame : {5, 6}) store.play(frame, kAda, /*continues=*/false);
+  EXPECT_EQ(store.restore(lost.back_up()),
+            "restored 0 positions\nkept 1 more below the store's own\n"
+            "left out 2 places, as only 4 fit in a lecture:\n  ada, lecture 7: frame 2, frame 1");
+}
+
+TEST(Restoring, DoesNotCallTheStoresEarlierPlacesLater) {
+  Store store;
+  for (const Frame frame : {1, 2, 3, 4}) store.play(frame, kAda, /*continues=*/false);
+  Store other(1, 2);
+  other.play_at(at(kMonday, 9), 9000);
+  EXPECT_EQ(store.restore(other.back_up()),
+            "restored 0 positions\nleft out 1 places, as only 4 fit in a lecture:\n"
+            "  ada, lecture 7: frame 9000");
+}
+
+TEST(Restoring, NamesAPlaceOfTheStoresThatALaterOnePushesOut) {
+  Store store;
+  for (const Frame frame : {1, 2, 3, 4}) store.play(frame, kAda, /*continues=*/false);
+  store.take_snapshot();
+  store.play(5, kAda, /*continues=*/false);
+  const Pages backup = store.back_up();
+  store.go_back();
+  EXPECT_THAT(store.restore(backup), HasSubstr("ada, lecture 7: frame 1"));
+  EXPECT_THAT(store.places(), ElementsAre(5, 4, 3, 2));
+}
+
+TEST(Restoring, ABrowsersReloadsStillPushOutOnlyItsOwnPlaces) {
+  const auto save = [](Store& store, Frame frame, std::uint32_t browser) {
+    PositionRecord record = store.read(kAda).record.value_or(PositionRecord());
+    std::vector<Place> places{{frame, 1, frame, store.clock(), browser}};
+    places.insert(places.end(), record.places.begin(), record.places.end());
+    ++record.reserved.counter;
+    store.write(kAda, PositionRecord{with_room(places), record.reserved});
+  };
+  Store lost(1, 2);
+  for (const std::uint32_t browser : {1, 2, 3, 4}) save(lost, 1000 * browser, browser << 20);
+  Store store;
+  store.restore(lost.back_up());
+  for (Frame reload = 1; reload <= 10; ++reload) save(store, reload, 3 << 20);
+  EXPECT_THAT(store.places(), ElementsAre(10, 4000, 2000, 1000));
 }
 
 // The first viewing went on for minutes after the second had begun and ended, in another store.
@@ -622,6 +669,61 @@ TEST(Restoring, AClockThatWasAheadNeitherSavesAnErasedPlaceNorErasesALaterOne) {
   store.restore(backup);
   EXPECT_EQ(store.place(), std::nullopt);
   EXPECT_EQ(store.place(kAdasOther), 70);
+}
+
+TEST(Restoring, AnErasureCoversEveryEarlierBackupThoughTheClockWasSetBack) {
+  for (const bool erased_in_the_new_store : {false, true}) {
+    Store lost(1, 2);
+    lost.play_at(at(kMonday, 20), 1000);
+    const Pages backup = lost.back_up();
+    if (!erased_in_the_new_store) lost.erase("ada", at(kMonday, 5));
+    Store store;
+    store.ledger_text = lost.ledger_text;
+    if (erased_in_the_new_store) store.erase();
+    EXPECT_THAT(store.restore(backup), HasSubstr("1 positions, as their students were erased"));
+    EXPECT_THAT(store.places(), IsEmpty());
+  }
+}
+
+TEST(Restoring, AnErasureUnderAFastClockCoversNoSaveInALaterStore) {
+  Store lost(1, 2);
+  lost.play(1000);
+  const Pages backup = lost.back_up();
+  lost.erase("ada", at(kMonday, 20));
+  Store store;
+  store.ledger_text = lost.ledger_text;
+  store.play_at(at(kMonday, 9), 3000);
+  const Pages before_the_restore = store.back_up();
+  store.set_clock(at(kMonday, 21));
+  store.restore(backup);
+  EXPECT_THAT(store.places(), ElementsAre(3000));
+
+  Store third(1, 3);
+  third.ledger_text = store.ledger_text;
+  third.restore(before_the_restore);
+  third.restore(backup);
+  EXPECT_THAT(third.places(), ElementsAre(3000));
+}
+
+TEST(Restoring, AnErasureThatIsDatedInTheFutureDeletesNoSaveAndIsNamed) {
+  Store store(2);
+  store.play(1000);
+  const Pages backup = store.back_up();
+  store.erase("ada", at(kMonday, 20));
+  store.lose_her_shard();
+  store.play_at(at(kMonday, 9), 3000);
+  EXPECT_THAT(store.restore(backup), HasSubstr("dated in the future"));
+  EXPECT_THAT(store.places(), ElementsAre(3000));
+}
+
+TEST(Restoring, CountsTheErasedPlacesThatItDeletes) {
+  Store store;
+  store.play(1000);
+  store.take_snapshot();
+  store.erase();
+  const Pages backup = store.back_up();
+  store.go_back();
+  EXPECT_THAT(store.restore(backup), HasSubstr("deleted 1 places from the store"));
 }
 
 TEST(Restoring, AStudentWhoIsErasedWhileItRunsStaysErased) {

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kStormLength = 8s;
 constexpr std::size_t kKeys = 60;
 constexpr std::size_t kClients = 3;
+constexpr Day kToday = 20'000;
 
 // Of three seeds, one has shards of five, one has three, and one has three and grows the first.
 std::vector<std::vector<Address>> first_shards(std::uint32_t seed) {
@@ -37,14 +38,20 @@ class Storm {
     growing_ = seed % 3 == 2;
     if (growing_) groups_[0] = StoreCluster::shard(0, 5);
     for (const auto& group : groups_) {
-      for (const Address& address : group) cluster_.node(address);
+      for (const Address& address : group) add_node(address);
+    }
+    if (steps_clocks()) {
+      world().run_for(3s);
+      end_ += 3s;
     }
     while (clients_.size() < kClients) {
       clients_.emplace_back(world().host(fmt::format("client{}", clients_.size())),
                             cluster_.seeds());
       students_.add_edge(clients_.back().host, clients_.back().store);
     }
-    if (chance(2)) changes_.push_back({.name = "add-shard", .start = some_time()});
+    // A new shard has only its clocks to go by.
+    if (chance(2) && !steps_clocks())
+      changes_.push_back({.name = "add-shard", .start = some_time()});
     if (chance(2)) changes_.push_back({.name = "replace", .start = some_time()});
     if (growing_) changes_.push_back({.name = "grow", .start = some_time()});
     if (changes_.size() >= 2 && chance(2)) changes_.back().start = changes_[0].start + some_while();
@@ -53,6 +60,7 @@ class Storm {
   StormResult run() {
     repeat(8ms, [this] { workload_ == Workload::kRecords ? issue_operation() : students_.act(); });
     repeat(random_between(random(), 60ms, 400ms), [this] { inject_fault(); });
+    if (steps_clocks()) repeat(700ms, [this] { step_clocks(); });
     while (world().now() < end_) step();
     world().run_for(3s);
     const Time limit = world().now() + 60s;
@@ -107,6 +115,26 @@ class Storm {
       action();
       repeat(mean_gap, action);
     });
+  }
+
+  bool steps_clocks() const { return workload_ == Workload::kPlacesUnderClockSteps; }
+
+  void add_node(const Address& address) {
+    SimulatedStoreNode& node = cluster_.node(address);
+    if (!steps_clocks()) return;
+    node.today = kToday;
+    node.retention_days = 30;
+    node.start();
+  }
+
+  // One machine's, or all at once. Half of the steps mend them.
+  void step_clocks() {
+    const Day day = chance(2) ? kToday : kToday - 200 + below(400);
+    const Address one = chance(2) ? some_node() : "";
+    for (auto& [name, node] : cluster_.nodes) {
+      if (one.empty() || name == one) node.today = day;
+    }
+    students_.set_clock_of_some_edge(chance(2) ? 0s : random_between(random(), 0s, 1h));
   }
 
   // A stale answer shows only until the key is written again, so each write is soon read back.
@@ -257,7 +285,7 @@ class Storm {
     }
     seat = "new";
     lost_[group][seat] = Loss::kKnown;
-    cluster_.node(seat);
+    add_node(seat);
   }
 
   void drive(Change& change) {
@@ -365,7 +393,7 @@ class Storm {
   std::map<std::uint64_t, std::string> meanings_;
   std::uint64_t writes_ = 0;
   History history_;
-  Students students_{random(), workload_ == Workload::kPlacesWithHiddenReservations};
+  Students students_{random(), workload_ == Workload::kPlacesWithHiddenReservations, kMostPlaces};
   StormResult result_;
 };
 

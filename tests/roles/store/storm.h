@@ -10,6 +10,7 @@ enum class Workload : std::uint8_t {
   kRecords,                       // Whole records, which must be linearizable.
   kPlaces,                        // Viewings that save as an edge does, and must keep their places.
   kPlacesWithHiddenReservations,  // A planted bug.
+  kPlacesUnderClockSteps,         // With a retention period, and more viewings than places.
 };
 
 struct StormResult {

@@ -11,21 +11,30 @@ namespace {
 constexpr std::size_t kWatching = 3;
 constexpr std::size_t kSavesPerStudent = 16;
 
-// No two saves of a student name one frame, so none continues from another's place.
-Frame frame_of(std::uint64_t viewing, std::uint64_t sequence) {
-  return static_cast<Frame>(sequence * kMostPlaces + viewing);
+// The first place stays, however old it is. The others must not be known to be older.
+bool may_push_out(const Places& places, const std::map<std::uint64_t, std::uint64_t>& earlier) {
+  const auto is_older = [&](const Place& place) {
+    return earlier.contains(place.viewing) && place.sequence <= earlier.at(place.viewing);
+  };
+  return places.size() == kMostPlaces && std::ranges::count_if(places, is_older) <= 1;
 }
 
 }  // namespace
+
+// No two saves of a student name one frame, so none continues from another's place.
+Frame Students::frame_of(std::uint64_t viewing, std::uint64_t sequence) const {
+  return static_cast<Frame>(sequence * viewings_ + viewing);
+}
 
 void Students::act() {
   const std::size_t earliest = saves_ / kSavesPerStudent;
   if (chance(4)) return read(key(random_below(random_, earliest + kWatching)));
   ++saves_;
   const PositionKey student = key(earliest + random_below(random_, kWatching));
-  const std::uint64_t id = 1 + random_below(random_, kMostPlaces);
+  const std::uint64_t id = 1 + random_below(random_, viewings_);
   const bool begins = students_[student][id].sent == 0;
-  if (begins || chance(8)) connect(student, id);
+  // An old connection's save may come so late that it counts as a new one.
+  if (begins || (!crowded() && chance(8))) connect(student, id);
   save(student, id, /*claim=*/begins || chance(5));
 }
 
@@ -51,6 +60,10 @@ void Students::save(const PositionKey& key, std::uint64_t id, bool claim) {
   save.position = frame_of(id, save.sequence);
   save.epoch = viewing.epoch;
   save.claim = claim;
+  if (crowded()) {
+    save.client = static_cast<std::uint32_t>(id);
+    viewing.acknowledged_before[save.sequence] = acknowledged_[key];
+  }
   viewing.edge->host.post({},
                           [save, writer = viewing.writer](Time now) { writer->save(now, save); });
 }
@@ -101,6 +114,9 @@ void Students::judge(const PositionKey& key, const Sequences& floor, const Place
     const auto place = std::ranges::find(places, id, &Place::viewing);
     const std::uint64_t held = place == places.end() ? 0 : place->sequence;
     if (held >= sequence) continue;
+    if (crowded() && held == 0 &&
+        may_push_out(places, students_[key][id].acknowledged_before[sequence]))
+      continue;
     violations_.push_back(
         fmt::format("{}: viewing {} has sequence {} after {}", key.student, id, held, sequence));
   }
@@ -118,7 +134,7 @@ void Students::Edge::submit(Time now, Request request, Callback done) {
 }
 
 WallTime Students::Edge::clock(Time now, const PositionKey& /*key*/) const {
-  return (480'000h + now.time_since_epoch()) / 1us;
+  return (480'000h + clock_ahead + now.time_since_epoch()) / 1us;
 }
 
 }  // namespace convoy::testing

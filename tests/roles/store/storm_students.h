@@ -11,18 +11,19 @@
 
 namespace convoy::testing {
 
-// Students who save through the production PositionWriter, in up to four viewings each, so that no
-// place may be pushed out. Every answer of the store must show each save that had been acknowledged
-// when its call began, or a later one of that viewing.
+// Students who save through the production PositionWriter, each in a few viewings. Every answer of
+// the store must show each save that had been acknowledged when its call began, or a later one of
+// that viewing. With more viewings than places, it may instead be full of later saves.
 class Students {
  public:
   // `hide_reservations` plants a bug: an update is acknowledged though the next list is being made.
-  Students(Random& random, bool hide_reservations)
-      : random_(random), hide_reservations_(hide_reservations) {}
+  Students(Random& random, bool hide_reservations, std::size_t viewings)
+      : random_(random), hide_reservations_(hide_reservations), viewings_(viewings) {}
 
   void add_edge(Host& host, PositionStore& store) { edges_.emplace_back(*this, host, store); }
   // Somebody saves, or a record is read.
   void act();
+  void set_clock_of_some_edge(Duration ahead) { some_edge().clock_ahead = ahead; }
   // Returns how many there are.
   std::size_t read_all();
 
@@ -43,21 +44,25 @@ class Students {
     WallTime clock(Time now, const PositionKey& key) const override;
 
     Host& host;
+    Duration clock_ahead{};
 
    private:
     Students& students_;
     PositionStore& store_;
   };
+  using Sequences = std::map<std::uint64_t, std::uint64_t>;  // By viewing.
   struct Viewing {
+    std::map<std::uint64_t, Sequences> acknowledged_before;  // Each of its saves was sent.
     std::uint64_t sent = 0;
     std::uint64_t epoch = 0;
     Edge* edge = nullptr;
     std::shared_ptr<PositionWriter> writer;
   };
-  using Sequences = std::map<std::uint64_t, std::uint64_t>;  // By viewing.
 
   bool chance(std::size_t one_in) { return random_below(random_, one_in) == 0; }
   Edge& some_edge() { return edges_[random_below(random_, edges_.size())]; }
+  bool crowded() const { return viewings_ > kMostPlaces; }
+  Frame frame_of(std::uint64_t viewing, std::uint64_t sequence) const;
   void connect(const PositionKey& key, std::uint64_t id);
   void save(const PositionKey& key, std::uint64_t id, bool claim);
   void hear(const PositionKey& key, std::uint64_t id, const wire::EdgeMessage& answer);
@@ -67,6 +72,7 @@ class Students {
 
   Random& random_;
   bool hide_reservations_;
+  std::size_t viewings_;
   std::deque<Edge> edges_;
   std::map<PositionKey, std::map<std::uint64_t, Viewing>> students_;
   std::map<PositionKey, Sequences> acknowledged_;

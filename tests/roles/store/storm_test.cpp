@@ -58,7 +58,7 @@ void run_storms(Workload workload, std::uint32_t seeds) {
             << disks_damaged << " damaged ones, " << second_disks << " of them a shard's second, "
             << layout_changes << " layout changes, " << growths << " growths\n";
   EXPECT_GT(answered, 100 * seeds);
-  EXPECT_EQ(kept > 10 * seeds, workload == Workload::kPlaces);
+  EXPECT_EQ(kept > 10 * seeds, workload != Workload::kRecords);
 }
 
 TEST(Storm, NoSeedLosesAPositionOrReadsAStaleOne) {
@@ -67,6 +67,10 @@ TEST(Storm, NoSeedLosesAPositionOrReadsAStaleOne) {
 
 TEST(Storm, NoSeedLosesAKeptPlace) {
   run_storms(Workload::kPlaces, (setting("STORE_SEEDS", 300) + 1) / 2);
+}
+
+TEST(Storm, NoStepOfAClockLosesAPlace) {
+  run_storms(Workload::kPlacesUnderClockSteps, (setting("STORE_SEEDS", 300) + 2) / 3);
 }
 
 TEST(Storm, ASeedReplaysExactly) {
@@ -107,7 +111,7 @@ TEST_P(PlantedBug, IsCaught) {
 const Catch kCatches[] = {
     {"AcknowledgeAfterOne", Bug::kAcknowledgeAfterOne, 1},
     {"SkipCatchUp", Bug::kSkipCatchUp, 29},
-    {"IgnoreCrashVectors", Bug::kIgnoreCrashVectors, 1141},
+    {"IgnoreCrashVectors", Bug::kIgnoreCrashVectors, 1663},
     {"SkipWriteBack", Bug::kSkipWriteBack, 76},
     {"AcceptOldLayout", Bug::kAcceptOldLayout, 7},
     {"WriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 7},
@@ -115,11 +119,12 @@ const Catch kCatches[] = {
     {"IgnoreGaps", Bug::kIgnoreGaps, 1126},
     {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 540},
     {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 135},
-    {"TrustNewcomers", Bug::kTrustNewcomers, 1250},
+    {"TrustNewcomers", Bug::kTrustNewcomers, 1973},
     {"PlacesHideReservations", Bug::kNone, 3, Workload::kPlacesWithHiddenReservations},
     {"PlacesWriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 7, Workload::kPlaces},
     {"PlacesCopyTwoOfFive", Bug::kCopyTwoOfFive, 189, Workload::kPlaces},
-    {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 785, Workload::kPlaces},
+    {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 1508, Workload::kPlaces},
+    {"BelieveClockJumps", Bug::kBelieveClockJumps, 1, Workload::kPlacesUnderClockSteps},
 };
 
 INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug, ::testing::ValuesIn(kCatches),

@@ -25,13 +25,18 @@ void SimulatedStoreNode::stop() {
 void SimulatedStoreNode::start() {
   stop();
   // Small pages and frequent scrubs, so that a short test with few keys meets both.
-  store::ReplicaSettings settings{.self = host_.address(),
-                                  .first_layout = store::first_layout(shards_),
-                                  .pull = {.page_bytes = 256, .entries_per_bucket = 2},
-                                  .retention = {retention_days, [this] { return today; }},
-                                  .scrub_period = 30s,
-                                  .clock = [this] { return clock; },
-                                  .zone = zone};
+  store::ReplicaSettings settings{
+      .self = host_.address(),
+      .first_layout = store::first_layout(shards_),
+      .pull = {.page_bytes = 256, .entries_per_bucket = 2},
+      .retention =
+          {retention_days,
+           [this] {
+             return store::RetentionSettings::Clocks{world_.now() + days_passed * 24h, today * 24h};
+           }},
+      .scrub_period = 30s,
+      .clock = [this] { return clock; },
+      .zone = zone};
   replica_ = std::make_unique<store::Replica>(host_, disk_, std::move(settings),
                                               random_below(world_.random(), ~0ULL));
   host_.listen_for_nodes(*replica_);

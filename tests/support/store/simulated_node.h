@@ -24,6 +24,8 @@ class SimulatedStoreNode {
   void stop();
   // Stops it first if it runs.
   void start();
+  // From the next start.
+  void configure(std::vector<std::vector<Address>> shards) { shards_ = std::move(shards); }
 
   bool running() const { return replica_ != nullptr; }
   bool ready() const { return running() && stats().phase == store::Phase::kServing; }
@@ -32,6 +34,7 @@ class SimulatedStoreNode {
   SimulatedDisk& disk() { return disk_; }
 
   Day today = 0;
+  int days_passed = 0;      // Really, beside the world's time.
   std::uint64_t clock = 0;  // As an epoch. It stands still.
   Day retention_days = 0;   // From the next start.
   std::string zone;         // Likewise.

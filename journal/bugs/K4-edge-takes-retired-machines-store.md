@@ -1,0 +1,15 @@
+# A restarted edge saved into a store that retired machines had founded
+
+**State:** partly fixed
+**Cost:** a shard's members keep dialling the addresses that they replaced, ten times a second. Another store cannot be founded at such an address while they reach it
+
+Found by an independent tester (a model). All three replicas were replaced. The old machines were cleared and started again, and an edge restarted with the old config.
+
+**Cause.** The store looked only for its members, so the cleared nodes heard of no store and founded one.
+
+**Fix.** Members also look for the nodes whose seats they took. Those become spares, and tell the real layout to whoever asks.
+Having edges remember their store was rejected: a new edge has no memory, and a restart is how an operator moves edges after a disaster.
+
+**Tests.** `StrayStore.IsNotFoundedOnReplacedNodesWhileTheRealOneRuns`. `OnReplacedNodesTakesNoClientFromTheRealOneDuringAnOutage` now freezes the real store before it starts the cleared nodes, as they would found nothing otherwise.
+
+**What is left.** Cleared nodes still found a store if no member can reach them as they start, or if each seat has changed hands twice. They then see what the nodes of a new installation see.

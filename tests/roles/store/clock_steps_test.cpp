@@ -1,0 +1,162 @@
+// No step of a wall clock deletes a place, or brings an erased one back.
+
+#include <gmock/gmock.h>
+
+#include "roles/store/operated_store.h"
+#include "roles/store/rocks_disk_fixture.h"
+
+namespace convoy::store {
+namespace {
+
+using ::testing::ElementsAre;
+
+const PositionKey kAda{"ada", 7};
+constexpr Day kToday = 20'000;
+constexpr Duration kSweepOfAllSlots = 70min;
+
+class ClockSteps : public ::testing::Test {
+ protected:
+  ClockSteps() {
+    for (auto& [name, node] : store.nodes) node.retention_days = 30;
+    restart();
+    store.set_day(kToday);
+  }
+
+  void restart() {
+    for (auto& [name, node] : store.nodes) node.start();
+    EXPECT_TRUE(store.run_until_ready(store.seeds()));
+  }
+  // She has come back to this lecture often, for a year.
+  void save_in_an_old_record() {
+    store.write(kAda,
+                PositionRecord{{{9, 1, 1000, store.clock()}}, {epoch_of_day(kToday - 365), 1}});
+  }
+
+  testing::OperatedStore store;
+};
+
+TEST_F(ClockSteps, AJumpOfEveryClockHidesAndDeletesNothingEvenAcrossARestart) {
+  const PositionKey link{"\037link", 0};
+  store.play(1000);
+  store.write(link, Fact{{{1, 1}}, kToday + 1});
+  store.step_clocks_to(kToday + 60);
+  EXPECT_EQ(store.place(), 1000);
+  restart();
+  store.world.run_for(kSweepOfAllSlots);
+  store.step_clocks_to(kToday);
+  EXPECT_EQ(store.place(), 1000);
+  EXPECT_TRUE(store.read(link).fact);
+  store.set_day(kToday + 31);
+  EXPECT_EQ(store.place(), std::nullopt);
+}
+
+TEST_F(ClockSteps, DisksThatAreReplacedDuringAJumpDoNotBelieveIt) {
+  store.play(1000);
+  store.step_clocks_to(kToday + 60);
+  for (auto& [name, node] : store.nodes) {
+    node.stop();
+    node.disk().contents = {};
+    node.start();
+    store.world.run_for(5s);
+  }
+  EXPECT_EQ(store.place(), 1000);
+}
+
+TEST_F(ClockSteps, AfterAJumpThatStandsEachPlaceLastsItsDays) {
+  store.play(1000);
+  store.step_clocks_to(kToday + 60);
+  const auto pass = [&](int days) {
+    for (auto& [name, node] : store.nodes) node.days_passed += days;
+    store.step_clocks_to(store.node("a0").today + days);
+  };
+  pass(29);
+  EXPECT_EQ(store.place(), 1000);
+  store.play(2000, {"bob", 7});
+  pass(2);
+  EXPECT_EQ(store.place(), std::nullopt);
+  pass(28);
+  EXPECT_EQ(store.place({"bob", 7}), 2000);
+  pass(1);
+  EXPECT_EQ(store.place({"bob", 7}), std::nullopt);
+}
+
+TEST_F(ClockSteps, AReplicaWhoseClockIsSlowDatesItsCopyByTheOthers) {
+  store.node("c0").today = kToday - 180;
+  store.world.run_for(4s);
+  for (const char* peer : {"a0", "b0"}) store.world.cut(peer, "c0");
+  store.play(1000);
+  store.world.run_for(100ms);
+  EXPECT_EQ(day_of(store.node("c0").disk().contents.entries.at(encode_key(kAda))), kToday);
+}
+
+TEST_F(ClockSteps, OneReplicasBlankDoesNotBeatTheOthersCopies) {
+  store.play(1000);
+  store.world.run_for(4s);
+  Value& copy = store.node("c0").disk().contents.entries.at(encode_key(kAda));
+  PositionRecord blanked = decode_value(copy).value();
+  blanked.places.front().frame = kNoPosition;
+  copy = encode_value(blanked);
+  store.world.cut("client", "a0");
+  EXPECT_EQ(store.place(), 1000);
+}
+
+TEST_F(ClockSteps, ASaveDuringAJumpLastsItsDaysOnceTheClocksAreMended) {
+  store.step_clocks_to(kToday + 600);
+  save_in_an_old_record();
+  store.step_clocks_to(kToday);
+  store.world.run_for(kSweepOfAllSlots);
+  store.set_day(kToday + 30);
+  EXPECT_EQ(store.place(), 1000);
+  store.set_day(kToday + 32);
+  EXPECT_EQ(store.place(), std::nullopt);
+}
+
+TEST_F(ClockSteps, StepsBackOfEveryClockDeleteNothing) {
+  save_in_an_old_record();
+  for (const int behind : {200, 100}) {
+    store.step_clocks_to(kToday - behind);
+    store.world.run_for(kSweepOfAllSlots);
+  }
+  store.step_clocks_to(kToday);
+  EXPECT_EQ(store.place(), 1000);
+}
+
+TEST_F(ClockSteps, AStepBackDatesNoSaveUntilItHasStoodForThePeriod) {
+  store.set_day(kToday - 200);
+  store.play(1000);
+  EXPECT_EQ(store.read(kAda).record.value().day, kToday);
+  store.set_day(kToday - 169);
+  store.play(1000, {"bob", 7});
+  EXPECT_EQ(store.read({"bob", 7}).record.value().day, kToday - 169);
+}
+
+TEST_F(ClockSteps, ThePlaceThatWasSavedFirstIsPushedOutThoughAClockWasFast) {
+  const WallTime right = store.clock();
+  store.set_clock(right + 30min / 1us);
+  store.play(2000);
+  store.set_clock(right);
+  for (const Frame frame : {3000, 4000}) store.play(frame, kAda, /*continues=*/false);
+  store.write(kAda, PlaceUpdate{{2000, 2, 2500, store.clock()}});
+  for (const Frame frame : {5000, 6000}) store.play(frame, kAda, /*continues=*/false);
+  EXPECT_THAT(store.places(), ElementsAre(6000, 5000, 2500, 4000));
+}
+
+using ExpiryOnDisk = RocksDiskTest;
+
+TEST_F(ExpiryOnDisk, APlaceThatWasOnlyReadWhileItWasHiddenIsShownAgain) {
+  const Value saved =
+      encode_value(PositionRecord{.places = {{9, 1, 1000}}, .revision = {1, 1}, .day = 100});
+  const auto answer_to = [&](const Value& value) {
+    std::string entries;
+    append_entry(entries, encode_key(kAda), value);
+    return parse_value(merge(entries).value());
+  };
+  answer_to(saved);
+  disk->set_expiry({130, 130, 160});
+  EXPECT_EQ(answer_to(kAbsent), kAbsent);
+  disk->set_expiry({70, 70, 100});
+  EXPECT_EQ(answer_to(kAbsent), saved);
+}
+
+}  // namespace
+}  // namespace convoy::store
