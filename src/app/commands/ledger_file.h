@@ -8,5 +8,7 @@ namespace convoy::store {
 
 // Reads the file, which need not exist until the ledger is written. Throws std::runtime_error.
 Ledger open_ledger(const std::filesystem::path& path);
+// Trouble with the ledger stops no backup. `trouble` gets why it cannot be read or written.
+Ledger open_ledger_for_backup(const std::filesystem::path& path, std::string& trouble);
 
 }  // namespace convoy::store

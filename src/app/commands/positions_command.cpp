@@ -25,6 +25,9 @@ namespace {
 
 using net::EventLoop;
 
+// The timer does not try again after this one, which would push out the earlier nights' backups.
+constexpr int kBackupLacksLedger = 3;
+
 // Nothing if the store has not chosen, and there is no `candidate`.
 std::optional<FirstIssuer> first_issuer(const Config& config,
                                         std::optional<FirstIssuer> candidate) {
@@ -88,6 +91,7 @@ Session::Command show_position(Session& session, PositionKey key) {
 struct LedgerOptions {
   std::filesystem::path path;
   bool lost = false;
+  std::string trouble;  // Why a backup could not use it.
 };
 
 // The store's part of a command stands, and is shown, though no studio answers.
@@ -126,16 +130,8 @@ std::string erase_data(Console& console, const Config& config, const std::string
   return message;
 }
 
-// Trouble with the ledger stops no backup.
-Ledger ledger_for_backup(const std::filesystem::path& path) try {
-  return open_ledger(path);
-} catch (const std::exception& error) {
-  return {path.string(), "",
-          [why = std::string(error.what())](const std::string&) { throw std::runtime_error(why); }};
-}
-
-std::string write_backup(Console& console, const std::string& path, const LedgerOptions& options) {
-  Ledger ledger = ledger_for_backup(options.path);
+std::string write_backup(Console& console, const std::string& path, LedgerOptions& options) {
+  Ledger ledger = open_ledger_for_backup(options.path, options.trouble);
   BackupFileWriter file(path);
   std::string message =
       console.run(back_up(console.session(), ledger, [&](const std::string& entries) {
@@ -156,7 +152,7 @@ void tell_director_of_backup(const Config& config) try {
 }
 
 std::string back_up(const Config& config, const std::string& target,
-                    std::optional<std::size_t> keep, const LedgerOptions& options) {
+                    std::optional<std::size_t> keep, LedgerOptions& options) {
   const bool rotates = target != kStandardStream && std::filesystem::is_directory(target);
   if (keep && !rotates)
     throw std::runtime_error("--keep needs a folder, which " + target + " is not");
@@ -167,7 +163,7 @@ std::string back_up(const Config& config, const std::string& target,
   Console console(config);
   std::string message = write_backup(console, path, options);
   if (keep) rotate_backups(path, *keep);
-  tell_director_of_backup(config);
+  if (options.trouble.empty()) tell_director_of_backup(config);
   return message;
 }
 
@@ -276,7 +272,10 @@ Command::Action define(CLI::App& app) {
         : *put_back ? restore(console, config, options->file, options->issuer, options->ledger)
                     : reshape(console);
     if (!message.empty()) std::cout << message << '\n';
-    return 0;
+    if (options->ledger.trouble.empty()) return 0;
+    std::cerr << "convoy: the backup is whole, but its ledger of erasures cannot be used: "
+              << options->ledger.trouble << '\n';
+    return kBackupLacksLedger;
   };
 }
 

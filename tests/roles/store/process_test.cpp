@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -152,7 +154,9 @@ TEST_F(StoreProcesses, AnErasureOutlivesTheStoreInALedgerThatNeedsNoSetUp) {
   fs::copy(ledger, folder.path() / "elsewhere");
   fs::resize_file(ledger, fs::file_size(ledger) - 20);
   const std::string cut = read_file(ledger);
-  EXPECT_THAT(positions({"backup", folder.path() / "nightly"}), HasSubstr("exit 0"));
+  EXPECT_THAT(positions({"backup", folder.path() / "nightly"}),
+              ::testing::AllOf(HasSubstr("exit 3"), HasSubstr("is cut short")));
+  EXPECT_TRUE(fs::exists(folder.path() / "nightly"));
   EXPECT_THAT(positions({"erase", "ada", "--issuer", "none"}), HasSubstr("is cut short"));
   EXPECT_THAT(positions({"restore", file}), HasSubstr("is cut short"));
   EXPECT_EQ(read_file(ledger), cut);
@@ -161,6 +165,24 @@ TEST_F(StoreProcesses, AnErasureOutlivesTheStoreInALedgerThatNeedsNoSetUp) {
   EXPECT_THAT(positions({"restore", file, "--ledger", folder.path() / "elsewhere"}),
               ::testing::AllOf(HasSubstr("restored 4990 positions"),
                                HasSubstr("2 erased students, the last on 20")));
+}
+
+TEST_F(StoreProcesses, ABackupThatCannotBeginTheLedgerIsWrittenAndFails) {
+  const fs::path file = folder.path() / "backup";
+  EXPECT_THAT(positions({"backup", file, "--ledger", folder.path() / "no-folder" / "ledger"}),
+              HasSubstr("exit 3"));
+  EXPECT_THAT(positions({"restore", file, "--without-ledger"}), HasSubstr("restored 5000"));
+}
+
+TEST_F(StoreProcesses, ALedgerThatRootBeginsBelongsToTheOwnerOfItsFolder) {
+  constexpr uid_t kNobody = 65'534;
+  const fs::path backups = folder.path() / "backups";
+  fs::create_directory(backups);
+  if (::chown(backups.c_str(), kNobody, kNobody) != 0) GTEST_SKIP() << "it needs root";
+  EXPECT_THAT(positions({"backup", backups, "--ledger", backups / "ledger"}), HasSubstr("exit 0"));
+  struct stat ledger {};
+  ASSERT_EQ(::stat((backups / "ledger").c_str(), &ledger), 0);
+  EXPECT_EQ(ledger.st_uid, kNobody);
 }
 
 TEST_F(StoreProcesses, ACommandFailsIfItsOutputCannotBeWritten) {
