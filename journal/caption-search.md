@@ -33,6 +33,21 @@ We had expected a search to wait for one lecture's insertion at most. It also wa
 Half a second still misses the 100 ms while a whole library is being indexed, which only a token for every lecture brings about. We did not find what the rest of that wait is.
 The process then held 290 MB.
 
+## Making it exact
+
+Those rows missed words that were two cues apart, and the cut at 12 letters gave false hits. A row is now eight cues and the next four, stored with their whole words. The index proposes rows, and those words decide.
+A row for every run of five would be exact too, at about four times the index. A tokenizer that gives a cue's words one position would allow FTS5's `NEAR`, but long words would still need the check. Neither was built.
+Writing is now done [in batches](bugs/one-lecture-stops-all-search.md).
+
+One run of the same benchmark, on one core of a busy machine. The earlier design was not run beside it.
+
+| | Exact |
+|---|---|
+| A course: median, longest | 6.2, 21.9 ms |
+| The whole library: median, longest | 15.4, 40.1 ms |
+| Indexing 12,000 hours | 586 s, 5.5 GB |
+| The longest search meanwhile | 80 ms |
+
 ## Progress
 
 A course's page reads the store once for each lecture, so a class of 20,000 could ask for a million reads at a release. The page asks only while its list is in sight, and once until the student
