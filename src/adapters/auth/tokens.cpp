@@ -158,6 +158,11 @@ TokenKeys TokenKeys::load_successor(const std::filesystem::path& file) const {
           fmt::format("{}: the secret of key {} has lost its end", file.string(), key.id));
     }
   }
+  // No command retires the last key of a kind.
+  for (const Audience audience : {Audience::kAdmin, Audience::kViewer}) {
+    if (signing_key(keys_, audience) != nullptr && signing_key(next.keys_, audience) == nullptr)
+      throw std::runtime_error(fmt::format("{} has lost its end", file.string()));
+  }
   return next;
 }
 

@@ -272,6 +272,14 @@ TEST_F(Tokens, OutlastAKeyFileThatIsCutInsideASecret) {
   EXPECT_EQ(after_writing(whole + "platform " + std::string(32, 'a')), "unknown_key");
 }
 
+TEST_F(Tokens, OutlastAKeyFileThatHasLostItsLastLine) {
+  const TokenKeyFile file(folder.token_keys());
+  const std::string whole = read_file(folder.token_keys());
+  write_private_file(folder.token_keys(), whole.substr(0, whole.rfind('\n', whole.size() - 2) + 1));
+  const std::string token = keys.issue_viewer({"ada"}, kLater);
+  EXPECT_EQ(outcome(file.keys(Time(1s)).verify_viewer(token, kNow)), "accepted");
+}
+
 TEST_F(Tokens, AKeyThatIsCutShortIsRefusedThoughItsLineEnds) {
   const TokenKey next = random_token_key(Audience::kViewer);
   const std::string whole = read_file(folder.token_keys());
