@@ -320,6 +320,7 @@ void Replica::tidy_disk() {
 
 void Replica::keep_in_touch(Time now) {
   next_contact_ = now + kContactPeriod;
+  refuse_hung_scans();
   if (disk_failed_) {
     if (std::exchange(probing_disk_, true)) return;
     return keeper_.reopen([this](bool saved) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/random/mersenne_twister.hpp>
+#include <list>
 #include <memory>
 
 #include "base/core/network.h"
@@ -52,11 +53,22 @@ class Replica final : public LinkHandler, public Actor {
     bool serving = false;
   };
 
+  // A request that waits for the disk to read.
+  struct Scan {
+    Ticket ticket;
+    int rounds = 0;  // Of contact, so far.
+  };
+  using Scans = std::list<Scan>;
+
   // Answering: replica_requests.cpp.
   void refuse_version(Time now, LinkId link, std::uint32_t version);
   void merge(Time now, const Ticket& ticket, const std::string& entries, bool routine);
   void fetch(const Ticket& ticket, pb::Fetch request);
   void follow(const Ticket& ticket, const pb::Follow& request);
+  bool takes_scans() const;
+  // False if it has been refused meanwhile.
+  bool end_scan(Scans::iterator scan);
+  void refuse_hung_scans();
   void hear(const Ticket& ticket, const pb::Hello& hello);
   void vote(const Ticket& ticket, const pb::Request& request);
   void report_status(const Ticket& ticket);
@@ -135,7 +147,7 @@ class Replica final : public LinkHandler, public Actor {
   Task<> seeking_;  // A layout, or its successor.
   int rounds_all_new_ = 0;
   std::size_t merging_bytes_ = 0;
-  std::size_t scans_ = 0;
+  Scans scans_;  // Oldest first.
   Time next_contact_{};
   Time next_search_{};
   Time next_complaint_ = kNever;

@@ -13,6 +13,8 @@ namespace {
 // A longer queue would outlast the writes' deadline under overload, and then none would succeed.
 constexpr std::size_t kMaxMergingBytes = 1 << 20;
 constexpr std::size_t kMaxScans = 16;
+// At least as long as a caller waits for a replica that is frozen.
+constexpr int kRoundsOfAHungScan = 4;
 
 }  // namespace
 
@@ -114,19 +116,37 @@ void Replica::merge(Time now, const Ticket& ticket, const std::string& entries, 
   (disk_.*write)(retention_.stamp(now, *unpacked), std::move(done));
 }
 
+bool Replica::takes_scans() const {
+  return scans_.empty() ||
+         (scans_.size() < kMaxScans && scans_.front().rounds < kRoundsOfAHungScan);
+}
+
+bool Replica::end_scan(Scans::iterator scan) {
+  const bool awaited = scan->rounds < kRoundsOfAHungScan;
+  scans_.erase(scan);
+  return awaited;
+}
+
+// A replica that catches up waits for each peer that neither refuses nor falls silent.
+void Replica::refuse_hung_scans() {
+  for (Scan& scan : scans_) {
+    if (++scan.rounds == kRoundsOfAHungScan) answer(scan.ticket, {});
+  }
+}
+
 // Served while catching up too, or replicas that start together would wait for ever.
 void Replica::fetch(const Ticket& ticket, pb::Fetch request) {
   KeyRange range{request.from(), std::min(request.to(), slot_boundary(kSlots))};
-  if (!can_honour(ticket) || (request.only_if_serving() && !ticket.serving) ||
-      scans_ >= kMaxScans || range.empty()) {
+  if (!can_honour(ticket) || (request.only_if_serving() && !ticket.serving) || !takes_scans() ||
+      range.empty()) {
     return answer(ticket, {});
   }
-  ++scans_;
+  const auto scan = scans_.insert(scans_.end(), {ticket});
   disk_.scan(
       std::move(range), 2 * settings_.pull.page_bytes,
-      [this, ticket, request = std::move(request)](Time now, const auto& page) {
-        --scans_;
+      [this, ticket, scan, request = std::move(request)](Time now, const auto& page) {
         if (!page) on_disk_error(now);
+        if (!end_scan(scan)) return;
         if (!page || !can_honour(ticket)) return answer(ticket, {});
         const std::vector<Entry> entries = unpack_trusted(page->entries);
         invariant(lie_between(entries, request.from(), page->end),
@@ -141,17 +161,17 @@ void Replica::fetch(const Ticket& ticket, pb::Fetch request) {
 }
 
 void Replica::follow(const Ticket& ticket, const pb::Follow& request) {
-  if (!can_honour(ticket) || (request.only_if_serving() && !ticket.serving) ||
-      scans_ >= kMaxScans || !peer_at(request.seat()) || !keeper_.is_source_as(member_) ||
+  if (!can_honour(ticket) || (request.only_if_serving() && !ticket.serving) || !takes_scans() ||
+      !peer_at(request.seat()) || !keeper_.is_source_as(member_) ||
       !retention_.knows_what_has_expired()) {
     return answer(ticket, {});
   }
-  ++scans_;
+  const auto scan = scans_.insert(scans_.end(), {ticket});
   disk_.read_changes(
       from_message(request.after()), settings_.pull.log_page_bytes(),
-      [this, ticket, request](Time now, const std::optional<Changes>& changes) {
-        --scans_;
+      [this, ticket, scan, request](Time now, const std::optional<Changes>& changes) {
         if (!changes) on_disk_error(now);
+        if (!end_scan(scan)) return;
         const std::shared_ptr<Follower> peer = peer_at(request.seat());
         if (!changes || !can_honour(ticket) || !peer) return answer(ticket, {});
         invariant(changes->reached.offset <= changes->head.offset, "a log ends at its head");

@@ -6,6 +6,7 @@
 #include "roles/store/bad_sector.h"
 #include "roles/store/failing_syncs.h"
 #include "roles/store/rocks_disk_fixture.h"
+#include "roles/store/store.pb.h"
 
 namespace convoy::store {
 namespace {
@@ -120,19 +121,34 @@ TEST_F(Soundness, AVolumeThatIsAwayForAWhileIsNoLoss) {
   expect_sound();
 }
 
-TEST(HungDisk, HoldsUpNoReplicaThatCatchesUp) {
-  for (const Duration hung_for : {0s, 10s}) {
-    testing::StoreCluster cluster(
-        std::vector<std::vector<Address>>{testing::StoreCluster::shard(0, 5)});
-    ASSERT_EQ(cluster.write_many(100), 100);
-    cluster.world.run_for(3s);
-    cluster.node("e0").disk().latency = 24h;
-    cluster.world.run_for(hung_for);
-    for (const char* name : {"a0", "b0"}) cluster.node(name).stop();
-    for (const char* name : {"a0", "b0"}) cluster.node(name).start();
-    EXPECT_TRUE(cluster.run_until_ready({"a0", "b0"}, 5s));
-    EXPECT_EQ(cluster.read_many(100), 100);
+// A replica that catches up goes on without a peer only if that refuses, or falls silent.
+TEST(HungDisk, ItsReplicaRefusesReadsThoughItStillAnswersProbes) {
+  testing::StoreCluster cluster;
+  cluster.node("c0").disk().latency = 24h;
+  testing::Host& host = cluster.world.host("peer");
+  Caller caller(
+      host, cluster.client.layout(), [](Time, const Layout&) {}, 3s);
+  host.add_actor(caller);
+  ASSERT_TRUE(cluster.read(key(1)).quorum);
+  pb::Request request;
+  request.mutable_fetch()->set_from(kEverything.from);
+  request.mutable_fetch()->set_to(kEverything.to);
+  int refusals = 0;
+  const auto fetch = [&] {
+    caller.call(host.now(), "c0", caller.encode(request), [&](Time, const pb::Reply* reply) {
+      refusals += reply != nullptr && !reply->ok() ? 1 : 0;
+    });
+  };
+  fetch();
+  for (int second = 0; second < 5; ++second) {
+    caller.probe(host.now(), "c0");
+    cluster.world.run_for(1s);
   }
+  EXPECT_EQ(refusals, 1);
+  fetch();
+  cluster.world.run_for(100ms);
+  EXPECT_EQ(refusals, 2);
+  host.kill();
 }
 
 }  // namespace
