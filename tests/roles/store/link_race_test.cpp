@@ -18,7 +18,7 @@ class ShuffledStore final : public PositionStore {
   void submit(Time now, Request request, Callback done) override {
     const auto answers = std::make_shared<std::vector<Fact>>();
     for (Fact& replica : replicas_) {
-      on_the_way_.emplace_back([=, &replica] {
+      on_the_way_.emplace_back([=, this, &replica] {
         if (request.written) replica = merged(replica, std::get<Fact>(*request.written));
         answers->push_back(replica);
         if (answers->size() != 2) return;
