@@ -163,15 +163,23 @@ void SharedStream::move_to(Frame first) {
 
 void SharedStream::skip_to(Frame first) {
   invariant(audience_size() == 0 && first >= next_, "only an unwatched stream skips, and forwards");
-  while (!held_.empty() && held_.first() < first) lead_in_.push_back(held_.take_first());
+  for (Frame frame = held_.first(); frame < std::min(first, held_.end()); ++frame)
+    add_to_lead_in(frame, held_.take_first());
   if (held_.empty()) held_.move_to(first);
   next_ = first;
+}
+
+void SharedStream::add_to_lead_in(Frame frame, Slice payload) {
+  // A new source begins again at the key frame.
+  if (frame != lead_in_end_) lead_in_.clear();
+  lead_in_.push_back(std::move(payload));
+  lead_in_end_ = frame + 1;
 }
 
 void SharedStream::receive(Time now, Frame first, std::span<Slice> payloads) {
   const auto early =
       payloads.first(std::min<std::size_t>(first_missing() - first, payloads.size()));
-  std::ranges::move(early, std::back_inserter(lead_in_));
+  for (Slice& payload : early) add_to_lead_in(first++, std::move(payload));
   held_.append(payloads.subspan(early.size()));
   if (!running_) return;
   // A frame stays until the next is due, as a merge may bring viewers who have not had it yet.

@@ -28,6 +28,8 @@ class SharedStream {
   int batch() const { return batch_; }
   Frame next() const { return next_; }
   Frame first_missing() const { return held_.end(); }
+  // It has skipped frames that have not come yet.
+  bool lacks_lead_in() const { return !lead_in_.empty() && lead_in_end_ < next_; }
   // The members who have been sent the lecture's last frame.
   std::vector<Viewer*> finished() const;
   // From the moment it has its frames until its source is lost.
@@ -123,6 +125,7 @@ class SharedStream {
   wire::OutgoingFrames message(Frame first, Frame end, Time stamp) const;
   std::span<const Slice> next_batch() const;
   void admit_waiters(Time now, Frame up_to, LastHop& hop);
+  void add_to_lead_in(Frame frame, Slice payload);
   void send_lead_in(Time now, std::span<Viewer* const> viewers, LastHop& hop);
   void send_batch(Time now, LastHop& hop);
   void send_to_those_behind(Time now, LastHop& hop, std::vector<Viewer*>& halted);
@@ -148,6 +151,7 @@ class SharedStream {
   Duration spacing_ = promise::kRateWindow + promise::kFastMargin;
   HeldFrames held_;
   std::vector<Slice> lead_in_;
+  Frame lead_in_end_ = 0;  // The frame after its last.
   Frame next_;
   std::vector<Viewer*> members_;  // Those in step come first.
   std::size_t in_step_ = 0;

@@ -74,6 +74,38 @@ TEST_F(Renditions, ASwitchRepeatsNoFrameHoweverLongItTakes) {
   }
 }
 
+class SwitchingAsAServerCrashes : public EdgeBench, public ::testing::WithParamInterface<int> {};
+
+// The old streams have gone past the few frames that the server sends before it ends.
+TEST_P(SwitchingAsAServerCrashes, BringsTheWholeLeadIn) {
+  start();
+  for (auto& [name, server] : servers) world.host(name).set_distance(100ms);
+  world.run_for(2s);
+  for (Frame i = 0; i < 60; ++i) {
+    connect({.lecture = 0, .frame = i * 1001, .reports = true});
+    world.run_for(11ms);
+  }
+  world.run_for(4s);
+  for (Client& client : clients) client.send(switch_to(client, 1));
+  const StreamServer& doomed = servers.at("stream0");
+  for (const auto before = doomed.stats().opened; doomed.stats().opened == before;)
+    world.run_for(1ms);
+  world.run_for(GetParam() * 1ms);
+  world.host("stream0").kill();
+  world.run_for(3s);
+  int switched = 0;
+  for (const Client& client : clients) {
+    if (client.frames.back().rendition != 1) continue;
+    ++switched;
+    const Frame first = client.told<wire::Admitted>().back().frame;
+    EXPECT_EQ(std::ranges::count(client.lead_in, 1, &Client::Received::rendition),
+              first % kFramesPerSecond);
+    EXPECT_TRUE(client.in_order());
+  }
+  EXPECT_GT(switched, 20);
+}
+INSTANTIATE_TEST_SUITE_P(, SwitchingAsAServerCrashes, ::testing::Values(0, 3, 10, 30));
+
 TEST_F(Renditions, ASwitchAtTheEndRepeatsNoFrame) {
   start();
   Client& client = connect({.lecture = 0, .frame = kSyntheticFrames - 25});
