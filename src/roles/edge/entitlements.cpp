@@ -27,6 +27,14 @@ bool Entitlements::is_rival(const Viewer& other, const Viewer& viewer) {
          other.place.since() / 1ms == viewer.place.since() / 1ms;
 }
 
+// A pass is known by its first time, so no two of a student's may have the same.
+Pass Entitlements::new_pass(Duration clock, const StudentId& student, Frame frame) {
+  // The cluster's clock may be corrected backwards a little.
+  first_times_.erase(first_times_.begin(), first_times_.lower_bound({(clock - 1s) / 1ms, {}}));
+  while (!first_times_.emplace(clock / 1ms, student).second) clock += 1ms;
+  return {clock, frame, frame};
+}
+
 void Entitlements::read_pass(Duration clock, Viewer& viewer) const {
   const wire::Play& play = viewer.request->play;
   std::optional<Pass>& pass = viewer.place.pass_;
@@ -64,8 +72,7 @@ Demand Entitlements::judge(Time now, Viewer& viewer, std::span<Viewer* const> co
   return request.covered && !is_action(request.intent) ? Demand::kOwed : Demand::kNew;
 }
 
-std::string Entitlements::on_admitted(Time now, Viewer& viewer,
-                                      const Viewer::Request& request) const {
+std::string Entitlements::on_admitted(Time now, Viewer& viewer, const Viewer::Request& request) {
   Viewer::Place& place = viewer.place;
   place.viewing_ = viewer.writer->viewing();
   place.request_ = request.play.request;
@@ -75,7 +82,8 @@ std::string Entitlements::on_admitted(Time now, Viewer& viewer,
   place.demand_ = request.stream != nullptr || request.promised ? Demand::kOwed : request.demand;
   if (place.demand_ == Demand::kNew) return {};
   const Frame frame = *request.play.frame;
-  if (!place.pass_) place.pass_ = {servers_.cluster_clock(now), frame, frame};
+  if (!place.pass_)
+    place.pass_ = new_pass(servers_.cluster_clock(now), viewer.grant.student, frame);
   place.pass_->stretch_to(frame);
   return issue_pass(now, viewer);
 }
@@ -92,7 +100,7 @@ void Entitlements::renew(Time now, Viewer& viewer, bool wants_standby) {
   if (viewer.state() == Viewer::State::kMember) {
     const Frame next = viewer.seat.stream()->next();
     newly_owed = std::exchange(place.demand_, Demand::kOwed) == Demand::kNew || !place.pass_;
-    if (!place.pass_) place.pass_ = {clock, next, next};
+    if (!place.pass_) place.pass_ = new_pass(clock, viewer.grant.student, next);
     place.pass_->stretch_to(next);
   }
   if (!place.pass_) return;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <set>
 #include <span>
+#include <utility>
 
 #include "roles/edge/server_links.h"
 #include "roles/edge/shared_stream.h"
@@ -19,12 +21,13 @@ class Entitlements {
   // Whether another connection of the student holds a place by the pass that this viewer has.
   static bool is_rival(const Viewer& other, const Viewer& viewer);
   // The pass for `admitted`, if the viewer is owed frames from now on.
-  std::string on_admitted(Time now, Viewer& viewer, const Viewer::Request& request) const;
+  std::string on_admitted(Time now, Viewer& viewer, const Viewer::Request& request);
   // Once a second for each admitted viewer.
   void renew(Time now, Viewer& viewer, bool wants_standby);
   void on_rewound(Time now, Viewer& viewer, Frame frame);
 
  private:
+  Pass new_pass(Duration clock, const StudentId& student, Frame frame);
   void read_pass(Duration clock, Viewer& viewer) const;
   void send_pass(Time now, Viewer& viewer);
   std::string issue_pass(Time now, Viewer& viewer) const;
@@ -32,6 +35,7 @@ class Entitlements {
   const ServerLinks& servers_;
   Sender& sender_;
   Passes passes_;
+  std::set<std::pair<std::int64_t, StudentId>> first_times_;  // Of recent passes, in milliseconds.
 };
 
 }  // namespace convoy
