@@ -31,22 +31,38 @@ bool grows(const Viewer& viewer) {
   return work_of_sending(request.lecture, request.play.speed).bytes > viewer.place.work().bytes;
 }
 
-// A viewer's own start, seek or switch to a larger rendition, which can be refused while what they
-// have plays on.
-bool jumps(const Viewer& viewer) {
+// A viewer's own start, seek or switch to a larger rendition can be refused while what they have
+// plays on.
+BurstShares::Purpose purpose_of(const Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
-  return request.intent == Intent::kJump && request.play.lead_in &&
-         (!request.play.switching || grows(viewer));
+  const bool chosen = is_action(request.intent) && (!request.play.switching || grows(viewer));
+  return chosen ? BurstShares::Purpose::kChoice : BurstShares::Purpose::kGoingOn;
+}
+
+bool jumps(const Viewer& viewer) {
+  return viewer.request->intent == Intent::kJump &&
+         purpose_of(viewer) == BurstShares::Purpose::kChoice;
+}
+
+bool brings_lead_in(const Viewer::Request& request) {
+  return request.play.lead_in &&
+         (request.intent == Intent::kJump || request.intent == Intent::kRetry ||
+          (request.intent == Intent::kRecovery && request.play.stream == 0));
 }
 
 // A lead-in goes out at once, ahead of other viewers' frames.
-double lead_in_bytes(const Viewer& viewer) {
-  const Viewer::Request& request = *viewer.request;
+double lead_in_bytes(const Viewer::Request& request) {
   const Frame interval = request.lecture.key_interval;
   const Frame frames = request.play.frame ? *request.play.frame % interval : interval / 2;
-  if (!jumps(viewer) || frames == 0) return 0;
+  if (!brings_lead_in(request) || frames == 0) return 0;
   const Work second = work_of_sending(request.lecture, kNormalSpeed);
   return second.bytes / second.frames * frames + Copies{request.lecture}.key_frame_bytes();
+}
+
+// With no lead-in, a request can still bring a key frame sooner than its viewer is booked for.
+double burst_bytes(const Viewer::Request& request) {
+  if (!wants_frames(request.intent)) return 0;
+  return std::max(lead_in_bytes(request), Copies{request.lecture}.key_frame_bytes());
 }
 
 Copies copies_of(const Viewer::Request& request) {
@@ -62,7 +78,8 @@ Admission::Admission(const Network& network, const EdgeDirectory& directory,
       multicasts_(settings.multicast != nullptr),
       table_(table),
       stats_(stats),
-      room_(network, settings.gauges, kTolerance) {}
+      room_(network, settings.gauges, kTolerance),
+      shares_(table.debt()) {}
 
 Work Admission::booked() const {
   const double promised = static_cast<double>(table_.sources().promised_millislots()) / 1000;
@@ -89,7 +106,10 @@ Shortage Admission::take_place(Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   // A connection for saving alone costs next to nothing.
   if (!request.needs_place()) return Shortage::kNone;
-  return bursts_fit(viewer) ? book(viewer) : Shortage::kLink;
+  const Shortage short_of = bursts_fit(viewer) ? book(viewer) : Shortage::kLink;
+  // A recovery is admitted before it has a slot, and is never confirmed.
+  if (short_of == Shortage::kNone && request.intent == Intent::kRecovery) charge_burst(viewer);
+  return short_of;
 }
 
 Shortage Admission::confirm(Viewer& viewer) {
@@ -97,9 +117,9 @@ Shortage Admission::confirm(Viewer& viewer) {
   if (!bursts_fit(viewer)) return Shortage::kLink;
   const Shortage short_of = grows(viewer) ? book(viewer) : Shortage::kNone;
   if (short_of != Shortage::kNone) return short_of;
+  charge_burst(viewer);
   if (!jumps(viewer)) return Shortage::kNone;
   LinkDebt& debt = table_.debt();
-  debt.add(lead_in_bytes(viewer));
   debt.add_key_frames(copies_of(request));
   if (!viewer.fed()) debt.add_steady(copies_of(request).steady_bytes());
   return Shortage::kNone;
@@ -108,8 +128,16 @@ Shortage Admission::confirm(Viewer& viewer) {
 bool Admission::bursts_fit(const Viewer& viewer) const {
   const Viewer::Request& request = *viewer.request;
   const LinkDebt& debt = table_.debt();
-  if (lead_in_bytes(viewer) > 0 && debt.full()) return false;
-  return !jumps(viewer) || !request.play.frame || !debt.full_for(copies_of(request));
+  if (burst_bytes(request) > 0 && shares_.used_up(viewer.grant.student, purpose_of(viewer)))
+    return false;
+  if (!jumps(viewer)) return true;
+  if (lead_in_bytes(request) > 0 && debt.full()) return false;
+  return !request.play.frame || !debt.full_for(copies_of(request));
+}
+
+void Admission::charge_burst(const Viewer& viewer) {
+  table_.debt().add(lead_in_bytes(*viewer.request));
+  shares_.add(viewer.grant.student, purpose_of(viewer), burst_bytes(*viewer.request));
 }
 
 Shortage Admission::book(Viewer& viewer) {
@@ -177,6 +205,7 @@ bool Admission::look(Time now) {
   looked_ = now;
   zone_reserve_.follow(directory_.zone_level());
   table_.debt().pay_until(now);
+  shares_.pay_until(now);
   if (now - reviewed_ >= Room::kReadEvery) review_streams(now);
   const std::uint64_t sent = stats_.frames_sent - std::exchange(frames_sent_, stats_.frames_sent);
   const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);

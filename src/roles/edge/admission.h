@@ -2,6 +2,7 @@
 
 #include "roles/edge/edge.h"
 #include "roles/edge/stream_table.h"
+#include "roles/room/burst_shares.h"
 #include "roles/room/room.h"
 
 namespace convoy {
@@ -44,6 +45,7 @@ class Admission {
   Shortage book(Viewer& viewer);
   // Its lead-in and its key frames.
   bool bursts_fit(const Viewer& viewer) const;
+  void charge_burst(const Viewer& viewer);
   void review_streams(Time now);
   // Stops it if it drifts into too much debt.
   void review_class(Time now, SharedStream& stream);
@@ -54,6 +56,7 @@ class Admission {
   StreamTable& table_;
   const EdgeStats& stats_;
   Room room_;
+  BurstShares shares_;
   ZoneReserve zone_reserve_;
   std::size_t places_taken_ = 0;
   std::size_t places_in_jam_ = SIZE_MAX;  // The fewest since the link jammed.
