@@ -44,6 +44,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The slowest starts](slowest-starts.md) | A rush filled one edge's core before its count of viewers, so edges admit by processor time |
 | [Stated links](stated-links.md) | A node needs its link's rate, and keeps one fallback for a backlog. It replaces part of steady capacity |
 | [A pacer for the link](link-pacer.md) | One queue and one debt. Slides still take up to 1.12 times the simulated streams |
+| [A student's share of bursts](burst-shares.md) | Each student pays off their own lead-ins and key frames with a sixteenth of the link |
 | [Going on unsaved](going-on-unsaved.md) | With no quorum, only a failure sends a viewer back |
 | [Jammed links](jammed-links.md) | An edge drains its backlog, and takes no timeout of its own making for an outage of the store |
 
