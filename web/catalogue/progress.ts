@@ -8,21 +8,25 @@ const WATCHED_SHARE = 0.98;
 interface Place {
   frame: number;
   time: number;
+  /** Of the student's other places in it. */
+  furthest?: number;
 }
 
 /** How far the student is in each lecture. It asks the store once for each, until `doubt`. */
 export class Progress {
   private readonly places = new Map<number, Place | null>();
   private readonly known = new Set<number>();
+  private doubts = 0;
   private asking = Promise.resolve();
 
   constructor(private readonly api: Api) {}
 
-  /** From 0 to 1. */
+  /** From 0 to 1. Looking something up leaves the place at the end, and so the lecture watched. */
   shareOf(lecture: Lecture): number {
     const first = firstFrame(lecture);
-    const share = (this.frameIn(lecture) - first) / (lecture.frames - first);
-    return share >= WATCHED_SHARE ? 1 : Math.max(share, 0);
+    const shareAt = (frame: number): number => (frame - first) / (lecture.frames - first);
+    const { frame = 0, furthest = 0 } = this.places.get(lecture.id) ?? {};
+    return shareAt(Math.max(frame, furthest)) >= WATCHED_SHARE ? 1 : Math.max(shareAt(frame), 0);
   }
 
   frameIn({ id }: Lecture): number {
@@ -38,15 +42,17 @@ export class Progress {
   }
 
   /** For this page's player, whose last save may still be on its way. */
-  note(lecture: number, frame: number): void {
+  note(lecture: number, frame: number, furthest: number): void {
     const times = [...this.places.values()].map((place) => place?.time ?? 0);
-    this.places.set(lecture, { frame, time: Math.max(Date.now() / 1000, ...times) + 1 });
+    this.places.set(lecture, { frame, furthest, time: Math.max(Date.now() / 1000, ...times) + 1 });
     this.known.add(lecture);
   }
 
-  /** The student may have watched somewhere else. */
-  doubt(): void {
-    this.known.clear();
+  /** The student may have watched somewhere else: that lecture, or any. */
+  doubt(lecture?: number): void {
+    this.doubts++;
+    if (lecture === undefined) this.known.clear();
+    else this.known.delete(lecture);
   }
 
   /** What cannot be had now is asked for at the next call. */
@@ -56,12 +62,13 @@ export class Progress {
 
   private async ask(lectures: Lecture[]): Promise<void> {
     const unknown = lectures.map(({ id }) => id).filter((id) => !this.known.has(id));
+    const { doubts } = this;
     while (unknown.length > 0) {
       const path = `places?lectures=${unknown.splice(0, MOST_IN_A_REQUEST).join()}`;
       const { places } = await this.api.json<{ places: Record<string, Place | null> }>(path);
       for (const [id, place] of Object.entries(places)) {
         if (!this.known.has(Number(id))) this.places.set(Number(id), place);
-        this.known.add(Number(id));
+        if (doubts === this.doubts) this.known.add(Number(id));
       }
     }
   }

@@ -29,7 +29,7 @@ export function showSpoken({ lectures }: Spoken, query: string): void {
     part("h3", item).textContent = title;
     for (const { frame, text, language } of moments) {
       const link = item.appendChild(copyOf<HTMLAnchorElement>("#moment"));
-      link.href = addressOf({ lecture: id, t: frame / FRAMES_PER_SECOND });
+      link.href = addressOf({ lecture: id, t: frame / FRAMES_PER_SECOND, captions: language });
       part("time", link).textContent = formatTime(frame);
       part("span", link).lang = language;
       part("span", link).append(...matches.markedIn(text));

@@ -42,7 +42,12 @@ export class Stage {
 
   notePlace(): void {
     const session = this.player?.session;
-    if (session?.viewing?.id) this.shelf.progress.note(session.lecture.id, session.position);
+    if (!session?.viewing?.id) return;
+    const { progress } = this.shelf;
+    // The store has this place, and may have a later one from another device.
+    if (session.paused && session.viewing.saver.unsettled === undefined)
+      progress.doubt(session.lecture.id);
+    else progress.note(session.lecture.id, session.position, session.furthestOtherPlace);
   }
 
   async refreshTitle(): Promise<void> {
@@ -64,6 +69,7 @@ export class Stage {
     player.setAttribute("token", this.api.token);
     // The player would leave `?t=` to the lecture before, if that had the same.
     player.setAttribute("start", parameter("t") ?? "");
+    player.setAttribute("captions", parameter("captions") ?? "");
     player.toggleAttribute("nolink", !this.offersLinks);
     player.addEventListener("ready", (event) =>
       this.showTitle((event as CustomEvent<Lecture>).detail),

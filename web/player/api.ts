@@ -31,9 +31,17 @@ export function firstFrame(lecture: Lecture): number {
   return lecture.trim?.first ?? 0;
 }
 
-/** The lecture's captions in the wanted language, or else its first. */
+/** Where a student with that kept place goes on. A finished lecture starts again. */
+export function resumedAt(lecture: Lecture, place = 0): number {
+  return Math.max(place < lecture.frames ? place : 0, firstFrame(lecture));
+}
+
+/** The lecture's captions in the wanted language, of any region, or else its first. */
 export function captionLanguage(lecture: Lecture, wanted?: string): string | undefined {
-  const track = lecture.caption_tracks?.find(({ language }) => language === wanted);
+  const { caption_tracks: tracks = [] } = lecture;
+  const track =
+    tracks.find(({ language }) => language === wanted) ??
+    tracks.find(({ language }) => language.split("-")[0] === wanted?.split("-")[0]);
   return (track ?? lecture.captions)?.language;
 }
 

@@ -2,6 +2,7 @@ import { type Api, delay, HttpError } from "./api.js";
 
 // More than the longest by which a browser delays a handshake after others have failed.
 const PATIENCE_MS = 6000;
+const SECOND_PATIENCE_MS = 2000;
 
 /** A new link to the lecture's MP4 file or HLS, which an edge has just had room to answer. */
 export async function linkToCopy(api: Api, lecture: number, kind: "mp4" | "hls"): Promise<string> {
@@ -12,14 +13,24 @@ export async function linkToCopy(api: Api, lecture: number, kind: "mp4" | "hls")
   return link;
 }
 
-/** An edge has room and answers over HTTP, and then a WebSocket to it fails: that is no outage. */
+/**
+ * An edge has room and answers over HTTP, and then a WebSocket to it fails. It must happen twice,
+ * as an outage may have begun between the two.
+ */
 export async function onlyHlsGetsThrough(api: Api, lecture: number): Promise<boolean> {
-  if (!(await linkToCopy(api, lecture, "hls").catch(() => undefined))) return false;
+  for (const patience of [PATIENCE_MS, SECOND_PATIENCE_MS]) {
+    if (!(await linkToCopy(api, lecture, "hls").catch(() => undefined))) return false;
+    if (await socketOpens(api, patience)) return false;
+  }
+  return true;
+}
+
+export async function socketOpens(api: Api, patience = PATIENCE_MS): Promise<boolean> {
   const socket = api.openSocket(api.entrance);
   const opens = new Promise<boolean>((resolve) => {
     socket.onopen = socket.onerror = ({ type }: Event) => resolve(type === "open");
   });
-  const opened = await Promise.race([opens, delay(PATIENCE_MS)]);
+  const opened = await Promise.race([opens, delay(patience)]);
   socket.close();
-  return !opened;
+  return opened === true;
 }

@@ -1,7 +1,7 @@
 // The <convoy-player> element. docs/player.md describes its attributes, properties and events.
 
 import { Api, type Credentials, delay, HttpError } from "./api.js";
-import { onlyHlsGetsThrough } from "./copies.js";
+import { onlyHlsGetsThrough, socketOpens } from "./copies.js";
 import { Departures } from "./core/departures.js";
 import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
@@ -35,6 +35,7 @@ import { WORDS } from "./words/words.js";
 const LOAD_RETRY_MS = 1000;
 const STALL_WORTH_A_WORD_MS = 8000;
 const STALL_WORTH_A_PROBE_MS = 2000;
+const PROBE_FROM_HLS_MS = 10_000;
 const SKIP_UNREADABLE_SECONDS = 10;
 const LEAST_BUFFER_SECONDS = 10;
 // Edges learn of a change to a lecture within seconds of each other.
@@ -64,7 +65,7 @@ export interface Diagnostics {
 }
 
 export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOwner {
-  static readonly observedAttributes = ["lecture", "server", "start", "token"];
+  static readonly observedAttributes = ["captions", "lecture", "server", "start", "token"];
 
   /** A page may set this before the element is defined, so it has no initial value here. */
   declare refreshToken?: () => Promise<string>;
@@ -91,7 +92,13 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private playAskedAt = 0;
   private readonly playPromise = new PlayPromise();
   private announced = "pause";
+  /** Since the latest play. */
+  private hasMoved = false;
   private readonly refreshes = new Refreshes(() => this.onRefresh());
+  private readonly fromTheBeginning = {
+    label: WORDS.fromTheBeginning,
+    run: (): void => this.playback?.seek(0),
+  };
   private stalledSince = Infinity;
   private probedAt = -Infinity;
 
@@ -268,6 +275,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   attributeChangedCallback(name: string, _old: string | null, value: string | null): void {
     if (name === "token") return this.onToken();
+    if (name === "captions") return this.controls.suggestLanguage(value);
     if (name !== "start") return this.lifetime && this.reload();
     const frame = parseTime(value);
     this.startMoment.set(frame, null);
@@ -310,7 +318,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.session?.close();
     this.presentation?.close();
     this.session = this.presentation = this.release = undefined;
-    this.loadRefused = false;
+    this.loadRefused = this.hasMoved = false;
     this.announced = "pause";
     this.device.follow(undefined);
     this.controls.mirror.close();
@@ -334,9 +342,12 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         if (this.release?.due === false) await api.json(`lectures/${lecture}`);
         const session = await Session.open(api, this.sessionOptions());
         const decodable = await canDecode(session.lecture);
-        if (decodable && !signal.aborted) return this.present(api, session);
+        if (signal.aborted) return session.close();
+        // The page may have set it while the lecture was loading.
+        const frame = this.claimStart();
+        if (frame !== undefined) session.startAt(frame);
+        if (decodable) return this.present(api, session);
         session.close();
-        if (signal.aborted) return;
         if (!session.lecture.downloads)
           return this.refuseLoad(isSecureContext ? WORDS.picture : WORDS.insecure);
         this.fallToPlain(session);
@@ -411,6 +422,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       playsAtOnce: this.playWhenReady,
       drawsCaptions: () => mirror.away && preferences.captions,
       onPainted: (frame) => this.dispatchEvent(new CustomEvent("frame", { detail: frame })),
+      onDrawn: () => mirror.onDrawn(),
       onTick: () => session.tick(),
       onSilenced: () => session.pause(),
       onFailure: (part) => this.session === session && notice.show(WORDS[part]),
@@ -418,9 +430,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       onMended: (part) => notice.isShowing(WORDS[part]) && notice.hide(),
     });
     this.onPreferences(this.controls.preferences);
-    // The page may have set these while the lecture was loading.
-    const frame = this.claimStart();
-    if (frame !== undefined) session.startAt(frame);
+    // The page may have set it while the lecture was loading.
     const { speed } = this.controls.preferences;
     if (speed !== session.speed) void session.setSpeed(speed);
     this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
@@ -432,23 +442,26 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     });
   }
 
-  private fallToPlain({ lecture, position }: Session): void {
+  private fallToPlain({ lecture, knownPlace }: Session): void {
     const { notice, preferences } = this.controls;
     const { muted, volume } = preferences;
     const video = Object.assign(this.controls.part<HTMLVideoElement>("plain"), { muted, volume });
     const focused = this.matches(":focus-within");
+    const placeUnknown = messageForRefusal("no_quorum", true);
     this.plain = new PlainPlayer(video, this.api!, lecture, {
-      frame: position,
+      frame: knownPlace,
       playing: !this.paused,
       library: new URL("hls.js", import.meta.url),
       signal: this.lifetime!.signal,
       onEvent: (type) =>
-        type === "playing" ? notice.onPlaying() : void this.dispatchEvent(new Event(type)),
+        type === "playing" ? this.onMoving() : void this.dispatchEvent(new Event(type)),
       onLinked: () => {
-        if (notice.isShowing(WORDS.stalled)) notice.show(WORDS.plain, { until: "read" });
+        if (notice.isShowing(WORDS.stalled) || notice.isShowing(placeUnknown))
+          notice.show(WORDS.plain, { until: "read" });
         this.controls.render();
       },
       onTrouble: (message) => notice.show(message, { until: "playing" }),
+      onPlaceUnknown: () => notice.show(placeUnknown, { action: this.fromTheBeginning }),
       onReplaced: () => this.offerNewRecording(),
     });
     this.playWhenReady = false;
@@ -465,7 +478,33 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     if (!due || !session?.lecture.downloads) return;
     this.probedAt = now;
     const refused = await onlyHlsGetsThrough(api!, session.lecture.id);
-    if (refused && sockets.failing && session === this.session) this.fallToPlain(session);
+    if (!refused || !sockets.failing || session !== this.session) return;
+    this.fallToPlain(session);
+    await this.returnFromPlain();
+  }
+
+  /** The student may reach another network, and only the usual player saves their place. */
+  private async returnFromPlain(): Promise<void> {
+    const { plain, api } = this;
+    for (let opens = false; plain === this.plain;) {
+      if (opens) return this.reloadInPlace(!this.paused);
+      await delay(PROBE_FROM_HLS_MS);
+      opens = plain === this.plain && (await socketOpens(api!));
+    }
+  }
+
+  private reloadInPlace(plays: boolean): void {
+    const place = this.playback?.ownPlace;
+    if (place !== undefined) this.startMoment.set(place, this.getAttribute("lecture"));
+    this.playWhenReady = plays;
+    this.playAskedAt = performance.now();
+    this.reload();
+  }
+
+  private onMoving(): void {
+    this.controls.notice.onPlaying();
+    if (!this.hasMoved) this.startMoment.spend(this.getAttribute("lecture")!);
+    this.hasMoved = true;
   }
 
   private onTick(): void {
@@ -489,7 +528,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const events = this.announced === "play" ? ["pause"] : [];
     if (state !== "pause") events.push(state);
     this.announced = state;
-    if (state === "play") this.startMoment.spend(this.getAttribute("lecture")!);
+    if (state === "play") this.hasMoved = false;
     // A listener may call the player, which is in the middle of a tick.
     queueMicrotask(() => events.forEach((type) => this.dispatchEvent(new Event(type))));
   }
@@ -497,7 +536,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private watchForStall({ paused, playhead, feed }: Viewing): void {
     const { notice } = this.controls;
     const now = performance.now();
-    if (playhead.moving) notice.onPlaying();
+    if (playhead.moving) this.onMoving();
     if (paused) notice.onPaused();
     this.stalledSince = paused || playhead.moving ? Infinity : Math.min(this.stalledSince, now);
     // A network that has let one through is seldom the cause.
@@ -521,11 +560,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   private offerNewRecording(): void {
-    const run = (): void => {
-      this.playWhenReady = true;
-      this.playAskedAt = performance.now();
-      this.reload();
-    };
+    const run = (): void => this.reloadInPlace(true);
     this.controls.notice.show(WORDS.replaced, { action: { label: WORDS.playIt, run } });
   }
 
@@ -587,8 +622,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     // Trouble that the buffer hides is not worth a word.
     if (viewing?.playhead.moving || viewing?.paused || notice.isShowing(this.tokenNotice())) return;
     if (viewing?.feed.unreadable) return this.offerToSkip();
-    const fromStart = { label: WORDS.fromTheBeginning, run: () => this.session?.seek(0) };
-    const action = reason === "no_quorum" ? fromStart : undefined;
+    const action = reason === "no_quorum" ? this.fromTheBeginning : undefined;
     notice.show(text, { until: "not waiting", action });
   }
 }

@@ -1,4 +1,12 @@
-import { type Api, delay, firstFrame, HttpError, type Lecture, type Start } from "./api.js";
+import {
+  type Api,
+  delay,
+  firstFrame,
+  HttpError,
+  type Lecture,
+  resumedAt,
+  type Start,
+} from "./api.js";
 import type { Departures } from "./core/departures.js";
 import type { Environment, Socket, SocketEvents } from "./core/environment.js";
 import type { BufferLimits } from "./core/frame-buffer.js";
@@ -15,7 +23,7 @@ import type { PageSockets } from "./page-sockets.js";
 import { chosenRendition, type Quality } from "./quality.js";
 
 const TICK_MS = 25;
-const TOKEN_CHECK_MS = 5000;
+export const TOKEN_CHECK_MS = 5000;
 // A change of speed waits this long for that speed's route, and otherwise goes by the old one.
 const ROUTE_WAIT_MS = 200;
 
@@ -64,6 +72,10 @@ export class Session implements Environment {
   private readonly others: OtherPlaces;
   /** The kept place from which the student has come to `options.frame`. */
   private chosenFrom?: number;
+  /** The kept place at which the screen stood when Play was pressed. */
+  private pressedFrom?: number;
+  /** The store has answered, so no places means that the student has none. */
+  private placesKnown: boolean;
   private readonly routeFetches = new RateLimit(3, 4000);
   /** A viewing that a refusal has ended cannot move, so its position is no longer the student's. */
   private soughtSinceStop = false;
@@ -106,6 +118,7 @@ export class Session implements Environment {
     const behindProxy = this.routes.all().some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
     this.others = new OtherPlaces(lecture.frames, start.places ?? [], options.putAway);
+    this.placesKnown = start.places !== undefined;
     if (options.frame !== undefined) this.startAt(options.frame);
     this.timers = [
       window.setInterval(() => this.tick(), TICK_MS),
@@ -122,6 +135,25 @@ export class Session implements Environment {
     const frame =
       this.standing?.position ?? this.chosenFrame() ?? this.continuation(this.from ?? 0);
     return Math.max(frame, firstFrame(this.lecture));
+  }
+
+  /** The position, if the student has played to it or chosen it. Otherwise the store decides. */
+  get ownPlace(): number | undefined {
+    return this.viewing?.id || this.chosenFrame() !== undefined ? this.position : undefined;
+  }
+
+  /** Where a play would start. Absent if only the store can say, and it has not. */
+  get knownPlace(): number | undefined {
+    return this.ownPlace ?? (this.placesKnown ? resumedAt(this.lecture, this.from) : undefined);
+  }
+
+  /** Of those that this viewing does not replace. */
+  get furthestOtherPlace(): number {
+    const { id, from } = this.device ?? {};
+    const others = this.others.kept.filter(
+      ({ viewing, frame }) => viewing !== id && frame !== from,
+    );
+    return Math.max(0, ...others.map(({ frame }) => frame));
   }
 
   /** The frame that belongs on the screen. */
@@ -258,7 +290,8 @@ export class Session implements Environment {
 
   /** A step from the place at which the page opened still continues from that place. */
   skipTo(frame: number): void {
-    const { from } = this;
+    // A start that waits stands where it was pressed, whatever the page has learnt since.
+    const from = this.standing && this.options.frame === undefined ? this.pressedFrom : this.from;
     this.seek(frame);
     this.chosenFrom = from;
   }
@@ -296,6 +329,7 @@ export class Session implements Environment {
     // This one may be refused before it has a position, and the next must then start here too.
     if (this.viewing?.id) this.startAt(position);
     const frame = this.chosenFrame();
+    if (!this.standing) this.pressedFrom = this.from;
     const { speed, limits, client } = options;
     const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
     // The viewing does not see the handshake of a connection that is waiting for it.
@@ -430,6 +464,7 @@ export class Session implements Environment {
       this.tokenRefused = false;
       // The answer to a save may have overtaken it.
       if (!places || kept !== this.others.kept) return;
+      this.placesKnown = true;
       this.others.learn(places, places.length > 0 && places[0]!.viewing === this.device?.id);
     } catch (error) {
       const status = error instanceof HttpError && !this.closed ? error.status : undefined;

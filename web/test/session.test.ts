@@ -116,6 +116,19 @@ test("a refused start leaves the position alone, and the next still continues fr
   assert.equal(page.stored, 9001);
 });
 
+test("a skip while a start is refused keeps a place that the screen never stood at", async (t) => {
+  const page = new Page(t);
+  const session = await page.open();
+  page.store.saveElsewhere(60_000);
+  page.a.refusal = page.b.refusal = "edge_full";
+  session.play();
+  await page.run(2000);
+  session.skipTo(session.position + 125);
+  page.a.refusal = page.b.refusal = undefined;
+  await assertPlaysWithin(page, session, 10_000);
+  assert.deepEqual(page.store.frames.slice(1), [60_000]);
+});
+
 test("continuing twice counts no offset twice, and a look with no frame changes nothing", async (t) => {
   const page = new Page(t);
   page.store.saveElsewhere(9000);

@@ -45,7 +45,12 @@ std::set<LectureId> parse_ids(std::string_view text) {
 nlohmann::json latest_place(const PositionRecord& record) {
   const auto places = record.shown();
   if (places.empty()) return nullptr;
-  return {{"frame", places.front().frame}, {"time", places.front().time / (1s / 1us)}};
+  nlohmann::json latest{{"frame", places.front().frame},
+                        {"time", places.front().time / (1s / 1us)}};
+  const auto furthest =
+      std::ranges::max_element(places, {}, [](const auto& place) { return place.frame; });
+  if (furthest != places.begin()) latest["furthest"] = furthest->frame;
+  return latest;
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+import { delay } from "../api.js";
+
 type Video = HTMLVideoElement & {
   webkitEnterFullscreen?: () => void;
   webkitDisplayingFullscreen?: boolean;
@@ -5,6 +7,9 @@ type Video = HTMLVideoElement & {
 
 // Copying every frame takes a third more processor time (journal/browser-playback.md).
 const UNSEEN_FRAMES_A_SECOND = 1;
+// Nothing tells when the browser's window has taken a picture, so it is offered several times.
+const OFFERS_OF_A_STILL = 5;
+const OFFER_MS = 80;
 
 /**
  * A <video> under the canvas that plays what is painted there. Only for a video does a browser
@@ -15,6 +20,7 @@ export class Mirror {
   private everyFrame = false;
   /** If the video differs from this, the student has pressed its button. */
   private leftPaused = true;
+  private catchUps = 0;
 
   /** `onPressed` is for the play button that the browser shows while it has the picture. */
   constructor(
@@ -55,18 +61,21 @@ export class Mirror {
     else this.pause();
   }
 
+  /** Call when the canvas has changed. */
+  onDrawn(): void {
+    if (!this.playing && this.away) this.catchUp().catch(() => undefined);
+  }
+
   /** Rejects if the browser refuses. */
   async toggleFloating(): Promise<void> {
     if (this.floating) return document.exitPictureInPicture();
-    await this.catchUp();
-    await this.video.requestPictureInPicture();
+    await this.catchUp(() => this.video.requestPictureInPicture());
   }
 
   /** An iPhone's only full screen. Rejects where there is none. */
   async fillScreen(): Promise<void> {
     if (!this.video.webkitEnterFullscreen) throw new DOMException("", "NotSupportedError");
-    await this.catchUp();
-    this.video.webkitEnterFullscreen();
+    await this.catchUp(() => this.video.webkitEnterFullscreen!());
   }
 
   /** Until the next picture moves. */
@@ -90,15 +99,28 @@ export class Mirror {
     this.everyFrame = everyFrame;
     this.leftPaused = false;
     const started = video.play();
-    // A canvas is captured only when it is drawn on.
-    canvas.getContext("2d")!.drawImage(canvas, 0, 0, 1, 1, 0, 0, 1, 1);
+    this.offerPicture();
     return started;
   }
 
-  /** A paused video has no picture yet, or an old one. */
-  private async catchUp(): Promise<void> {
-    await this.start(true);
-    if (!this.playing) this.pause();
+  /** A canvas is captured only when it is drawn on. */
+  private offerPicture(): void {
+    this.canvas.getContext("2d")!.drawImage(this.canvas, 0, 0, 1, 1, 0, 0, 1, 1);
+  }
+
+  /** A paused video takes no picture, and gives none to the window that `goAway` opens. */
+  private async catchUp(goAway?: () => unknown): Promise<void> {
+    const turn = ++this.catchUps;
+    try {
+      await this.start(true);
+      await goAway?.();
+      for (let offer = 0; offer < OFFERS_OF_A_STILL && !this.playing; offer++) {
+        this.offerPicture();
+        await delay(OFFER_MS);
+      }
+    } finally {
+      if (!this.playing && turn === this.catchUps) this.pause();
+    }
   }
 
   private pause(): void {

@@ -25,14 +25,17 @@ export class Painter {
   private next = 0;
   private still?: Still;
   private stillPainted = false;
+  /** The canvas no longer shows the frame that was painted last as it should. */
+  private spoilt = false;
 
   constructor(
     private source: PictureSource,
     private readonly onPainted: (frame: number) => void,
+    private readonly onRepainted?: (frame: number) => void,
   ) {}
 
   /** Call at each refresh of the display. */
-  refresh({ buffer, place }: Viewing): void {
+  refresh({ buffer, place, paused }: Viewing): void {
     this.useStill(undefined);
     const { cut, onScreen = -1 } = place;
     if (cut !== this.cut) this.next = cut.frame;
@@ -40,10 +43,17 @@ export class Painter {
     if (onScreen - this.next > MOST_MISSED_FRAMES && !place.awaitsDecoder) this.next = onScreen;
     // Frames before the buffer's first key frame cannot be decoded.
     if (onScreen >= buffer.oldest) this.next = Math.max(this.next, buffer.oldest);
+    if (this.spoilt && paused && this.next === onScreen + 1 && buffer.at(onScreen)) {
+      this.source.prepare(buffer, onScreen);
+      this.spoilt = !this.source.paint(buffer, onScreen);
+      if (!this.spoilt) this.onRepainted?.(onScreen);
+      return place.onRefreshed(this.next, false);
+    }
     this.source.prepare(buffer, this.next);
     let ready = true;
     let due = this.next <= onScreen;
     while (due && (ready = this.source.paint(buffer, this.next))) {
+      this.spoilt = false;
       place.onPainted(this.next);
       this.onPainted(this.next++);
       // A listener to that frame may have moved or paused the player.
@@ -63,6 +73,8 @@ export class Painter {
     this.stillPainted = this.source.paint(buffer, frame);
     if (!this.stillPainted) return;
     if (this.cut !== place?.cut || this.next !== frame + 1) this.onPainted(frame);
+    else this.onRepainted?.(frame);
+    this.spoilt = false;
     this.cut = place?.cut;
     this.next = frame + 1;
   }
@@ -71,6 +83,13 @@ export class Painter {
   use(source: PictureSource): void {
     this.close();
     this.source = source;
+    this.repaint();
+  }
+
+  /** A picture that stands is painted once more. */
+  repaint(): void {
+    this.spoilt = true;
+    this.stillPainted = false;
   }
 
   close(): void {

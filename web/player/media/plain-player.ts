@@ -1,8 +1,9 @@
 import type Hls from "hls.js";
-import { type Api, delay, firstFrame, HttpError, type Lecture } from "../api.js";
+import { type Api, delay, firstFrame, HttpError, type Lecture, resumedAt } from "../api.js";
 import { linkToCopy } from "../copies.js";
 import { Backoff } from "../core/pacing.js";
-import { FRAMES_PER_SECOND } from "../core/protocol.js";
+import { FRAMES_PER_SECOND, NORMAL_SPEED } from "../core/protocol.js";
+import { TOKEN_CHECK_MS } from "../session.js";
 import { messageForFinalError } from "../ui/messages.js";
 import { WORDS } from "../words/words.js";
 
@@ -13,7 +14,8 @@ const NO_COPY_NOW = [409, 410];
 const LINK_REFUSED = [401, 403, 404, ...NO_COPY_NOW];
 
 export interface PlainOptions {
-  frame: number;
+  /** Absent until the store has said where the student left off. */
+  frame?: number;
   playing: boolean;
   /** The address of hls.js. */
   library: URL;
@@ -23,6 +25,7 @@ export interface PlainOptions {
   /** The copies are there, and `lecture` is up to date. */
   onLinked: () => void;
   onTrouble: (message: string) => void;
+  onPlaceUnknown: () => void;
   onReplaced: () => void;
 }
 
@@ -43,7 +46,11 @@ export class PlainPlayer {
     for (const type of ["play", "pause", "ended", "playing"])
       video.addEventListener(type, () => options.onEvent(type), { signal });
     video.addEventListener("loadedmetadata", () => this.onLoaded(), { signal });
-    signal.addEventListener("abort", () => this.detach());
+    const renewals = setInterval(() => api.renewTokenIfExpiring(), TOKEN_CHECK_MS);
+    signal.addEventListener("abort", () => {
+      clearInterval(renewals);
+      this.detach();
+    });
     void this.run();
   }
 
@@ -53,8 +60,13 @@ export class PlainPlayer {
 
   /** A frame of the lecture. The video's own times begin at its trim. */
   get position(): number {
-    if (this.loading) return this.options.frame;
+    if (this.loading) return this.options.frame ?? firstFrame(this.lecture);
     return firstFrame(this.lecture) + Math.round(this.video.currentTime * FRAMES_PER_SECOND);
+  }
+
+  /** The position, unless that is still to be looked up. */
+  get ownPlace(): number | undefined {
+    return this.options.frame === undefined ? undefined : this.position;
   }
 
   seek(frame: number): void {
@@ -73,12 +85,12 @@ export class PlainPlayer {
   }
 
   private get wantedTime(): number {
-    return Math.max(this.options.frame - firstFrame(this.lecture), 0) / FRAMES_PER_SECOND;
+    return Math.max((this.options.frame ?? 0) - firstFrame(this.lecture), 0) / FRAMES_PER_SECOND;
   }
 
   private onLoaded(): void {
     this.loading = false;
-    this.seek(this.options.frame);
+    this.video.currentTime = this.wantedTime;
     // If the browser wants a click, it shows its own button.
     if (this.options.playing) this.play().catch(() => undefined);
   }
@@ -90,12 +102,19 @@ export class PlainPlayer {
     while (!options.signal.aborted) {
       try {
         const link = await linkToCopy(api, lecture.id, "hls");
+        const { token } = api;
         const latest = await api.json<Lecture>(`lectures/${lecture.id}`);
         options.signal.throwIfAborted();
         if (latest.recording !== lecture.recording) return options.onReplaced();
         this.lecture = latest;
-        options.onLinked();
-        await this.playUntilFailure(link);
+        if (options.frame === undefined) await this.lookUpPlace();
+        if (options.frame === undefined) options.onPlaceUnknown();
+        else {
+          options.onLinked();
+          await this.playUntilFailure(link);
+          // A link ends with its token, and the next token is here already.
+          if (token !== api.token) continue;
+        }
       } catch (error) {
         if (options.signal.aborted) return;
         const status = error instanceof HttpError ? error.status : 0;
@@ -106,6 +125,13 @@ export class PlainPlayer {
       }
       await delay(backoff.afterFailure(RETRY_MS) - performance.now());
     }
+  }
+
+  private async lookUpPlace(): Promise<void> {
+    const { api, lecture, options } = this;
+    const { places } = await api.start(lecture.id, NORMAL_SPEED);
+    options.signal.throwIfAborted();
+    if (places) options.frame ??= resumedAt(lecture, places[0]?.frame);
   }
 
   private async playUntilFailure(link: string): Promise<void> {

@@ -19,6 +19,8 @@ export interface Stage {
   /** The captions belong in the picture itself. */
   drawsCaptions: () => boolean;
   onPainted: (frame: number) => void;
+  /** The canvas has a new frame, or the same one anew. */
+  onDrawn: () => void;
   onTick: () => void;
   onFailure: (part: Part) => void;
   onMended: (part: Part) => void;
@@ -53,6 +55,7 @@ export class Presentation {
   private readonly painter: Painter;
   private readonly source: PictureSource;
   private soundOnly = false;
+  private drawsCaptions = false;
   /** The picture and the caption are not of the viewer's position. */
   outdated = false;
   private painted?: number;
@@ -80,13 +83,17 @@ export class Presentation {
     }
     this.captions = new Captions(stage.captionBox);
     this.thumbnails = new Thumbnails(api);
-    const onPainted = (frame: number): void => {
+    const onDrawn = (frame: number): void => {
       this.painted = frame;
       this.captions.show(frame);
       if (stage.drawsCaptions()) this.captions.drawOn(context);
+      stage.onDrawn();
+    };
+    const onPainted = (frame: number): void => {
+      onDrawn(frame);
       stage.onPainted(frame);
     };
-    this.painter = new Painter(source, onPainted);
+    this.painter = new Painter(source, onPainted, onDrawn);
     this.source = source;
     if (lecture.sound) {
       this.sound = new Sound(stage.speakers, {
@@ -104,6 +111,10 @@ export class Presentation {
     if (session.soundOnly !== this.soundOnly) {
       this.soundOnly = session.soundOnly;
       this.show(this.soundOnly ? NO_PICTURE : this.source);
+    }
+    if (this.stage.drawsCaptions() !== this.drawsCaptions) {
+      this.drawsCaptions = !this.drawsCaptions;
+      this.painter.repaint();
     }
     if (still) this.painter.showStill(still, viewing?.place);
     else if (viewing) this.painter.refresh(viewing);
@@ -159,6 +170,7 @@ export class Presentation {
   private showCaptions(cues: VTTCue[], language: string): void {
     this.captions.use(cues, language);
     if (this.painted !== undefined) this.captions.show(this.painted);
+    if (this.drawsCaptions) this.painter.repaint();
   }
 
   private async loadCaptions(language: string): Promise<void> {

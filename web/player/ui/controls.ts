@@ -68,6 +68,8 @@ export class Controls implements Commands {
     this.frame = this.part("frame");
     this.frame.lang = LANGUAGE;
     translate(root);
+    // English is also for all whose own language the pages lack, so it says nothing of the student.
+    if (LANGUAGE !== "en") this.preferences.language ??= LANGUAGE;
     const seek = (frame: number): void => this.seek(() => frame);
     this.mirror = new Mirror(this.part("picture"), this.part("mirror"), () => this.togglePlay());
     this.layout = new Layout(this.frame, this.part("screen"), this.mirror);
@@ -168,7 +170,7 @@ export class Controls implements Commands {
   }
 
   seekToShare(share: number): void {
-    this.seek(({ lecture }) => share * lecture.frames);
+    this.seek(({ lecture }) => (1 - share) * firstFrame(lecture) + share * lecture.frames);
   }
 
   setSpeed(speed: number): void {
@@ -179,6 +181,13 @@ export class Controls implements Commands {
 
   keepQuality({ quality }: Session): void {
     this.prefer({ quality });
+  }
+
+  /** For this player's captions. Unlike the student's own choice, it is not remembered. */
+  suggestLanguage(language: string | null): void {
+    if (!language) return;
+    this.preferences.language = language;
+    this.owner.onPreferences(this.preferences);
   }
 
   stepSpeed(direction: 1 | -1): void {

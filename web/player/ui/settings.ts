@@ -18,7 +18,7 @@ export class Settings {
   private readonly quality: HTMLSelectElement;
   private readonly language: HTMLSelectElement;
   private lecture?: Lecture;
-  private preferred?: Quality;
+  private preferred?: Pick<Preferences, "quality" | "language">;
   /** For each option. */
   private qualities: Quality[] = [];
 
@@ -55,8 +55,10 @@ export class Settings {
   }
 
   render(lecture: Lecture, preferences: Preferences): void {
-    if (lecture === this.lecture && preferences.quality === this.preferred) return;
-    this.preferred = preferences.quality;
+    const { quality, language } = preferences;
+    const same = quality === this.preferred?.quality && language === this.preferred.language;
+    if (lecture === this.lecture && same) return;
+    this.preferred = { quality, language };
     this.lecture = lecture;
     const { caption_tracks: tracks = [], renditions = [] } = lecture;
     this.language.replaceChildren(

@@ -110,6 +110,8 @@ test(
     await viewer.until(() => document.pictureInPictureElement === player);
     assert(await page.evaluate(() => player.paused), "floating is no play");
     const video = page.locator("#mirror");
+    // The window has a play button once it has taken the picture.
+    await viewer.until(() => player.shadowRoot!.querySelector("video")!.paused);
     await video.evaluate((it: HTMLVideoElement) => void it.play());
     await viewer.watch(5);
     await page.evaluate("unseen = true");

@@ -1,0 +1,94 @@
+// HLS keeps the usual player's duties, and gives way to it when it can.
+
+import assert from "node:assert/strict";
+import { after, before, test, type TestContext } from "node:test";
+import type { Browser } from "playwright-core";
+import { Cluster } from "./cluster.js";
+import { allowDownloads } from "./study.js";
+import { launchChromium, until, Viewer } from "./viewer.js";
+
+const NO_DECODER = "delete window.VideoDecoder";
+
+let cluster: Cluster;
+let browser: Browser;
+let lecture: number;
+
+before(async () => {
+  cluster = await Cluster.start([], 1);
+  browser = await launchChromium();
+  lecture = await cluster.ingest("Algebra", 60, "-an");
+  await allowDownloads(cluster, lecture);
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster?.stop();
+});
+
+async function open(t: TestContext, student: string, script = "", more = ""): Promise<Viewer> {
+  const attributes = `lecture="${lecture}" token="${await cluster.convoy("token", student)}" ${more}`;
+  const viewer = await Viewer.openEmbedded(browser, cluster.origin, attributes, { script });
+  t.after(() => viewer.close());
+  return viewer;
+}
+
+/** A script by which `change`, an expression, takes the place of each answer `start`. */
+function changingStart(change: string): string {
+  return `const ask = fetch;
+  window.fetch = async (url, options) => {
+    const answer = await ask(url, options);
+    if (!answer.ok || !String(url).includes("/start")) return answer;
+    const start = await answer.json();
+    return Response.json(${change}, { headers: answer.headers });
+  }`;
+}
+
+async function loadedAt(viewer: Viewer): Promise<number> {
+  const video = `player?.shadowRoot?.querySelector("#plain")`;
+  await until(viewer.page, `${video}?.readyState > 1`);
+  return viewer.page.evaluate<number>(`${video}.currentTime`);
+}
+
+test("it waits for a place that the store could not tell at first", async (t) => {
+  const laptop = await open(t, "ada", "", 'start="20"');
+  await laptop.play();
+  const saved = await laptop.pauseAndSave();
+  const silent = changingStart("window.quorum ? start : { ...start, places: undefined }");
+  const viewer = await open(t, "ada", `${NO_DECODER}; ${silent}`);
+  await viewer.page.getByText("Can’t look up where you left off").waitFor();
+  await viewer.page.evaluate("window.quorum = true");
+  assert(Math.abs((await loadedAt(viewer)) - saved) < 0.1);
+});
+
+test("it starts at a `currentTime` that was set while the lecture loaded", async (t) => {
+  const early = changingStart("(player.currentTime = 40, start)");
+  assert.equal(await loadedAt(await open(t, "bob", `${NO_DECODER}; ${early}`)), 40);
+});
+
+test("it renews a token in its last minute", async (t) => {
+  const expiry = `JSON.parse(atob(player.token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).exp`;
+  const late = changingStart(`{ ...start, time: ${expiry} - 30 }`);
+  const viewer = await open(t, "cem", `${NO_DECODER}; ${late}`);
+  await loadedAt(viewer);
+  await viewer.page.evaluate(
+    "void (player.refreshToken = async () => (window.renewed = player.token))",
+  );
+  await until(viewer.page, "window.renewed");
+});
+
+test("once WebSockets work again, the usual player goes on from there and saves", async (t) => {
+  const script = `window.WebSocket = class extends WebSocket {
+    constructor(url, protocols) {
+      super(window.allowed ? url : url.replace("/v1/watch", "/refused"), protocols);
+    }
+  }`;
+  const viewer = await open(t, "dan", script);
+  const { page } = viewer;
+  await page.locator("#start").click();
+  await loadedAt(viewer);
+  await page.evaluate("player.currentTime = 10; window.allowed = true");
+  await viewer.watch(1);
+  assert((await viewer.runStarts())[0]! >= 250);
+  assert((await viewer.pauseAndSave()) >= 10);
+  assert(await page.locator("#plain").isHidden());
+});

@@ -1,0 +1,191 @@
+// The student's pages show the true place, picture and language.
+
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { after, before, test, type TestContext } from "node:test";
+import type { Browser } from "playwright-core";
+import { BARS, Cluster } from "./cluster.js";
+import { ingestAlgebra, previewedFrame } from "./study.js";
+import { launchChromium, until, Viewer } from "./viewer.js";
+
+let cluster: Cluster;
+let browser: Browser;
+let algebra: number;
+let students = 0;
+
+before(async () => {
+  cluster = await Cluster.start([], 1);
+  browser = await launchChromium();
+  algebra = await inCourse(await ingestAlgebra(cluster));
+  const spanish = cluster.path("es.vtt");
+  await writeFile(spanish, "WEBVTT\n\n00:40.000 --> 00:59.000\nLos autovalores\n");
+  await cluster.convoy("lectures", "edit", `${algebra}`, "--captions", spanish, "--language", "es");
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster?.stop();
+});
+
+async function inCourse(lecture: number): Promise<number> {
+  await cluster.convoy("lectures", "edit", `${lecture}`, "--course", "BIG-1");
+  await cluster.awaitLecture(`${lecture}`, "--course", "BIG-1");
+  return lecture;
+}
+
+async function open(t: TestContext, query: string, student = `s-${++students}`): Promise<Viewer> {
+  const token = await cluster.convoy("token", student, "--course", "BIG-1");
+  const viewer = await Viewer.open(browser, `${cluster.origin}/?${query}#token=${token}`);
+  t.after(() => viewer.close());
+  if (query.includes("lecture=")) await viewer.page.locator("#frame.ready").waitFor();
+  return viewer;
+}
+
+/** Returns once the viewer's edge knows of it. */
+async function trimUnder(viewer: Viewer, first: number, end: number): Promise<void> {
+  const { id, recording } = await viewer.page.evaluate(() => player.session!.lecture);
+  const config = await readFile(cluster.path("convoy.toml"), "utf8");
+  const studio = /\[nodes\.studio-1\][^]*?\nlisten = "(.+)"/.exec(config)![1]!;
+  const address = `http://${studio}/v1/studio/lectures/${id}?course=BIG-1`;
+  const token = await cluster.convoy("token", "teacher", "--course", "BIG-1", "--teacher");
+  const headers = { Authorization: `Bearer ${token}` };
+  const { revision } = (await (await fetch(address, { headers })).json()) as { revision: string };
+  const body = JSON.stringify({ trim: { first, end } });
+  const answer = await fetch(`${address}&revision=${revision}`, { method: "PATCH", headers, body });
+  assert(answer.ok, await answer.text());
+  await until(
+    viewer.page,
+    `player.api.json("lectures/${id}").then((now) => now.recording !== ${recording})`,
+  );
+}
+
+/** Returns the first frame that then shows. */
+async function playIt(viewer: Viewer): Promise<number> {
+  await viewer.page.evaluate(() => player.addEventListener("ready", () => (painted.length = 0)));
+  await viewer.page.getByRole("button", { name: "Play it" }).click();
+  await viewer.until(() => player.session?.viewing?.playhead.moving && painted.length > 0);
+  return viewer.page.evaluate(() => painted[0]!.frame);
+}
+
+async function finish(viewer: Viewer): Promise<void> {
+  await viewer.play();
+  await viewer.until(() => player.diagnostics?.saved !== undefined);
+  await viewer.page.keyboard.press("End");
+  await viewer.until(() => player.diagnostics?.saved === player.duration);
+}
+
+test("after a trim, Play it goes on from a link's moment or a seek, and digits follow the bar", async (t) => {
+  const lecture = await inCourse(await cluster.ingest("Trimmed", 30, "-an"));
+  const viewer = await open(t, `lecture=${lecture}&t=12`);
+  const { page } = viewer;
+  await trimUnder(viewer, 0, 740);
+  await page.locator("#start").click();
+  assert.equal(await playIt(viewer), 300);
+
+  await viewer.pauseAndSave();
+  await trimUnder(viewer, 100, 600);
+  await page.evaluate(() => (player.currentTime = 5));
+  await page.getByRole("button", { name: "Play it" }).waitFor();
+  await page.evaluate(() => (player.currentTime = 6));
+  assert.equal(await playIt(viewer), 150);
+
+  await viewer.pauseAndSave();
+  await page.keyboard.press("5");
+  assert.equal(await page.evaluate(() => player.currentTime), 14);
+});
+
+test("a pause just after leaving the sound alone shows the picture", async (t) => {
+  const viewer = await open(t, `lecture=${algebra}`);
+  const { page } = viewer;
+  const prefer = (quality: string): string => `player.controls.prefer({ quality: "${quality}" })`;
+  await page.evaluate(prefer("sound"));
+  await viewer.play();
+  await viewer.watch(10);
+  await page.evaluate(`${prefer("automatic")}; (async () => {
+    while (player.session.viewing.jumping) await new Promise((go) => setTimeout(go));
+    player.pause();
+  })()`);
+  await viewer.until(() => !player.session!.soundOnly);
+  const shown = `(${previewedFrame.toString()})(${BARS}, "#picture")`;
+  await until(page, `${shown} === player.session.pictured`);
+});
+
+test("a picture that floats in a pause has its caption, follows a seek, and comes back clean", async (t) => {
+  const viewer = await open(t, `lecture=${algebra}`);
+  const { page } = viewer;
+  // The bars run from top to bottom, unless a caption lies over them.
+  const captioned = (wanted: boolean): boolean => {
+    const canvas = player.shadowRoot!.querySelector("canvas")!;
+    const row = (y: number): string =>
+      canvas.getContext("2d")!.getImageData(0, y, canvas.width, 1).data.join();
+    const inked = row(Math.round(canvas.height - canvas.width / 26)).split(",");
+    return (
+      row(9)
+        .split(",")
+        .some((value, at) => Math.abs(+value - +inked[at]!) > 128) === wanted
+    );
+  };
+  const rests = (): boolean => player.shadowRoot!.querySelector("video")!.paused;
+  await page.evaluate(() => (player.currentTime = 11));
+  await viewer.until(() => painted.at(-1)?.frame === 275);
+  await page.keyboard.press("p");
+  await viewer.until(captioned, true);
+  await viewer.until(rests);
+  await page.evaluate(`player.shadowRoot.querySelector("video")
+    .addEventListener("playing", () => (window.caughtUpAt = painted.at(-1).frame))`);
+  await page.evaluate(() => (player.currentTime = 31));
+  await until(page, "window.caughtUpAt === 775");
+  await viewer.until(rests);
+  assert(await page.evaluate(() => player.paused));
+  await page.keyboard.press("p");
+  await viewer.until(captioned, false);
+});
+
+test("a paused player does not hide what was watched on another device since", async (t) => {
+  const laptop = await open(t, `lecture=${algebra}&t=10`, "ada");
+  await laptop.play();
+  await laptop.pauseAndSave();
+  await finish(await open(t, `lecture=${algebra}`, "ada"));
+  await laptop.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+  await laptop.page.locator("#home").click();
+  await laptop.page.locator("#lectures").getByText("Watched").waitFor();
+});
+
+test("a finished lecture stays watched after a look at one of its moments", async (t) => {
+  await finish(await open(t, `lecture=${algebra}`, "bob"));
+  const look = await open(t, `lecture=${algebra}&t=10`, "bob");
+  await look.play();
+  await look.until(() => player.diagnostics?.saved !== undefined);
+  await look.page.locator("#home").click();
+  for (const { page } of [look, await open(t, "", "bob")]) {
+    await page.locator("#lectures").getByText("Watched").waitFor();
+    assert(await page.locator("#continue").isHidden());
+  }
+});
+
+test("captions are in the language of the search's result, or of the page", async (t) => {
+  const found = await open(t, "q=autovalores");
+  await found.page.locator("#moments a").click();
+  const spanish = await open(t, `lecture=${algebra}&lang=es`);
+  for (const { page } of [found, spanish]) {
+    await page.locator("#contents").click();
+    await page.locator("#transcript").getByText("Los autovalores").waitFor();
+    assert.equal(await page.locator("#language").inputValue(), "es");
+  }
+});
+
+test("the fullest bar fits a player of any width", async (t) => {
+  const { page } = await open(t, `lecture=${algebra}`);
+  const tooNarrow = await page.evaluate(() => {
+    const part = (id: string): HTMLElement => player.shadowRoot!.getElementById(id)!;
+    part("now").textContent = part("length").textContent = "1:05:00";
+    part("frame").classList.add("has-offers");
+    const widths = Array.from({ length: 50 }, (_, step) => 320 + 10 * step);
+    return widths.filter((width) => {
+      player.style.width = `${width}px`;
+      const right = (id: string): number => part(id).getBoundingClientRect().right;
+      return right("fullscreen") > right("screen");
+    });
+  });
+  assert.deepEqual(tooNarrow, []);
+});
