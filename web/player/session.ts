@@ -346,7 +346,8 @@ export class Session implements Environment {
       speed,
       limits,
       ladder: this.ladder,
-      still: () => this.still?.buffer,
+      // In a newly chosen quality it is not merely sharper: the buffer cannot play in its stead.
+      still: () => (this.viewing?.buffer.outdated ? undefined : this.still?.buffer),
       device: this.device,
       client,
       from: () => this.from,

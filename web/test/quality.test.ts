@@ -33,6 +33,29 @@ test("a change of quality is a seek, after which nothing plays from the old buff
   );
 });
 
+test("one that is chosen in a pause outlasts a slow answer to the resume", async (t) => {
+  const page = pageWithSound(t);
+  const picture = { id: 0, width: 640, height: 360, mean_kbit_s: 100, peak_kbit_s: 100 };
+  page.lecture.renditions = [picture] as Lecture["renditions"];
+  const session = await page.open(1000);
+  session.setQuality("sound");
+  session.play();
+  await page.run(8000);
+  session.pause();
+  session.seek(1010);
+  session.setQuality("automatic");
+  session.setShownWidth(640);
+  await page.run(1000);
+  assert(session.still, "the pause has no picture");
+  page.a.state = page.b.state = "frozen";
+  session.play();
+  await page.run(600);
+  page.a.state = page.b.state = "well";
+  await page.run(5000);
+  assert(session.viewing!.playhead.moving);
+  assert.deepEqual([page.plays.at(-1)!.frame, page.plays.at(-1)!.rendition], [1010, 0]);
+});
+
 test("one that is chosen in a pause begins at the resume, however much is buffered", async (t) => {
   const page = pageWithSound(t);
   const session = await page.watch(1000);
