@@ -62,6 +62,11 @@ std::string read_between_writes(const fs::path& path) {
 
 }  // namespace
 
+fs::path ledger_path(const Config& config) {
+  if (!config.store.ledger.empty()) return config.store.ledger;
+  return (config.keys.folder / ".." / "erasures.ledger").lexically_normal();
+}
+
 Ledger open_ledger(const fs::path& path) {
   return {path.string(), fs::exists(path) ? read_between_writes(path) : "",
           std::bind_front(append, path)};

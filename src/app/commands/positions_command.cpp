@@ -199,11 +199,6 @@ std::string restore(Console& console, const Config& config, const std::string& p
       std::random_device()(), options.lost));
 }
 
-std::filesystem::path ledger_path(const Config& config) {
-  if (!config.store.ledger.empty()) return config.store.ledger;
-  return (config.keys.folder / ".." / "erasures.ledger").lexically_normal();
-}
-
 Command::Action define(CLI::App& app) {
   struct Options {
     PositionKey key;

@@ -72,6 +72,10 @@ bool Ledger::take(std::string_view line) {
     stores_[id].insert(time);
     return !words.fail();
   }
+  if (kind == "signed-out") {
+    sign_outs_.entries[id] = std::max(sign_outs_.entries[id], time);
+    return !words.fail();
+  }
   FirstIssuer first{id};
   std::string hash;
   words >> first.shares_with_no_issuer >> hash;
@@ -146,6 +150,10 @@ void Ledger::add(const Erasures& erasures, const Naming& naming, std::uint64_t m
     if (made_now_in != 0) lines.back() += fmt::format(" {:016x}", made_now_in);
   }
   write(lines);
+}
+
+void Ledger::add_sign_out(std::uint64_t student, WallTime time) {
+  write({fmt::format("signed-out {} {:016x}", time, student)});
 }
 
 void Ledger::add_missing(Erasures erasures, const Naming& naming) {

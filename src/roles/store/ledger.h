@@ -56,6 +56,8 @@ class Ledger {
                      const Filter& counts = nullptr) const;
   // Whether it was made in another store, before the ledger took this one on.
   bool precedes(const Line& erasure, std::uint64_t store) const;
+  // The time of each student's latest, by the name that the store gives them.
+  const Fact& sign_outs() const { return sign_outs_; }
   std::size_t lines() const { return lines_; }
   Erasures erasures_under(const Naming& naming) const;
   // How many it has, and the last one's date.
@@ -63,6 +65,7 @@ class Ledger {
 
   // Each of these throws what `append` does.
   void add(const Erasures& erasures, const Naming& naming, std::uint64_t made_now_in = 0);
+  void add_sign_out(std::uint64_t student, WallTime time);
   // Adds only those of a later day than it has. A store's times may be ahead of the clock.
   void add_missing(Erasures erasures, const Naming& naming);
   // Returns the store's kLedgerOfStore from now on.
@@ -78,6 +81,7 @@ class Ledger {
   std::map<std::uint64_t, std::set<WallTime>> stores_;
   std::map<std::uint64_t, std::size_t> first_lines_;  // Of each store.
   std::map<Naming, std::multimap<StudentId, Line>> erasures_;
+  Fact sign_outs_;
   std::size_t lines_ = 0;
 };
 

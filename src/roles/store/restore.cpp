@@ -7,6 +7,7 @@
 #include "base/core/random.h"
 #include "protocol/positions/clock_epoch.h"
 #include "protocol/positions/revise.h"
+#include "roles/store/sign_in_records.h"
 
 namespace convoy::store {
 namespace {
@@ -396,6 +397,8 @@ Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
   job.own = backup.store == session.layout().store && !job.renames;
   if (job.own || job.renames) ledger.add_missing(backup.for_ledger, backup.first_issuer);
   if (job.renames) backup.erasures.clear();  // Their hashes may be other students' here.
+  const Fact latest_sign_outs = merged(Fact(), ledger.sign_outs());
+  co_await share_sign_outs(session, latest_sign_outs.entries);
   co_await job.mend_erasures();
   Task<> page;  // Two are under way, so that the replicas work while this does.
   for (std::optional<std::string> entries = next(); entries; entries = next()) {

@@ -514,6 +514,12 @@ class ErasureOnDisk : public RocksDiskTest {
       }
     });
   }
+  void await_purge() {
+    for (const Time end = net::EventLoop::now() + 20s;
+         files_name_the_student() && net::EventLoop::now() < end;) {
+      await<bool>([&](auto done) { disk->forget_changes(~0ULL, done); });
+    }
+  }
 
   const std::string saved = packed({std::string(kName), 7}, saved_at(50, 1000));
   const std::string erasure = packed(erasure_key(kName), erasure_at(51));
@@ -526,10 +532,19 @@ TEST_F(ErasureOnDisk, LeavesNoTraceInTheFiles) {
   ASSERT_TRUE(files_name_the_student());
   ASSERT_TRUE(merge(erasure));
   EXPECT_EQ(scan(kEverything, 1000).entries, erasure);
-  for (const Time end = net::EventLoop::now() + 20s;
-       files_name_the_student() && net::EventLoop::now() < end;) {
-    await<bool>([&](auto done) { disk->forget_changes(~0ULL, done); });
-  }
+  await_purge();
+  EXPECT_FALSE(files_name_the_student());
+}
+
+TEST_F(ErasureOnDisk, LeavesNoTraceOfAStudentWhosePlacesHadExpired) {
+  PositionRecord dated = saved_at(50, 1000);
+  dated.day = 100;
+  ASSERT_TRUE(merge(packed({std::string(kName), 7}, dated)));
+  disk->set_expiry({101, 101, 131});
+  ASSERT_TRUE(await<bool>([&](auto done) { disk->sweep(slot_for(kName), done); }));
+  ASSERT_TRUE(files_name_the_student());
+  ASSERT_TRUE(merge(erasure));
+  await_purge();
   EXPECT_FALSE(files_name_the_student());
 }
 

@@ -167,6 +167,19 @@ TEST_F(StoreProcesses, AnErasureOutlivesTheStoreInALedgerThatNeedsNoSetUp) {
                                HasSubstr("2 erased students, the last on 20")));
 }
 
+TEST_F(StoreProcesses, ASignOutAfterTheBackupOutlivesTheStore) {
+  const fs::path file = folder.path() / "backup";
+  EXPECT_THAT(positions({"backup", file}), HasSubstr("exit 0"));
+  EXPECT_THAT(run({CONVOY_PROGRAM, "sign-out", "ada"}), HasSubstr("exit 0"));
+  for (const std::string& name : founders) {
+    kill(name);
+    fs::remove_all(data(name));
+  }
+  cluster.start_all();
+  EXPECT_THAT(positions({"restore", file}), HasSubstr("exit 0"));
+  EXPECT_THAT(positions({"export", "ada"}), HasSubstr("signed_out"));
+}
+
 TEST_F(StoreProcesses, ABackupThatCannotBeginTheLedgerIsWrittenAndFails) {
   const fs::path file = folder.path() / "backup";
   EXPECT_THAT(positions({"backup", file, "--ledger", folder.path() / "no-folder" / "ledger"}),

@@ -124,7 +124,7 @@ const Catch kCatches[] = {
     {"PlacesWriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 7, Workload::kPlaces},
     {"PlacesCopyTwoOfFive", Bug::kCopyTwoOfFive, 189, Workload::kPlaces},
     {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 1508, Workload::kPlaces},
-    {"BelieveClockJumps", Bug::kBelieveClockJumps, 1, Workload::kPlacesUnderClockSteps},
+    {"BelieveClockJumps", Bug::kBelieveClockJumps, 4, Workload::kPlacesUnderClockSteps},
 };
 
 INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug, ::testing::ValuesIn(kCatches),
