@@ -83,9 +83,8 @@ TEST_F(ClockSteps, AfterAJumpThatStandsEachPlaceLastsItsDays) {
 TEST_F(ClockSteps, AReplicaWhoseClockIsSlowDatesItsCopyByTheOthers) {
   store.node("c0").today = kToday - 180;
   store.world.run_for(4s);
-  for (const char* peer : {"a0", "b0"}) store.world.cut(peer, "c0");
-  store.play(1000);
-  store.world.run_for(100ms);
+  for (const char* peer : {"a0", "b0"}) store.world.cut("client", peer);
+  save_in_an_old_record();
   EXPECT_EQ(day_of(store.node("c0").disk().contents.entries.at(encode_key(kAda))), kToday);
 }
 
