@@ -45,11 +45,14 @@ TEST(Lockstep, TwoWritersThatReviseTogetherAreSoonBothAnswered) {
       BatchingStore store;
       std::vector<wire::EdgeMessage> answers;
       std::uint64_t sequence = 0;
+      std::vector<std::shared_ptr<PositionWriter>> writers;
       const auto save = [&](std::uint64_t viewing) {
-        store
-            .writer(viewing,
-                    [&](Time, const wire::EdgeMessage& answer) { answers.push_back(answer); })
-            ->save({}, {.sequence = ++sequence, .position = 100, .epoch = 5});
+        const wire::Save sent{.sequence = ++sequence, .position = 100, .epoch = 5};
+        writers.push_back(store.writer(viewing, [&, sent](Time, const wire::EdgeMessage& answer) {
+          if (!std::holds_alternative<wire::Ticket>(answer)) return answers.push_back(answer);
+          writers[sent.sequence - 1]->save({}, sent);
+        }));
+        writers.back()->save({}, sent);
       };
       save(first);
       store.run(lead);
@@ -67,6 +70,18 @@ TEST(Lockstep, TwoWritersThatReviseTogetherAreSoonBothAnswered) {
       EXPECT_GE(saved, first == second ? 2 : 1);
     }
   }
+}
+
+TEST(Lockstep, AWriterThatRivalsKeepOutDoesNotBlameTheStore) {
+  BatchingStore store;
+  bool answered = false;
+  const auto writer = store.writer(1, [&](Time, const wire::EdgeMessage&) { answered = true; });
+  writer->save({}, {.sequence = 1, .position = 100});
+  for (std::uint64_t rival = 1; rival < 2000 && !answered; ++rival) {
+    store.write({}, {}, reservation({.counter = 10 * rival}), [](Time, const auto&) {});
+    store.run(1);
+  }
+  EXPECT_EQ(writer->failure(), PositionStore::Failure::kRivals);
 }
 
 // It plays on, so it takes up each offer of a ticket.

@@ -72,7 +72,8 @@ TEST(Coincidences, AVictimOfTwoEdgesAndTheQuorumGoesOnInTime) {
       freeze(9s, cluster.edges[0]);
       freeze(second_fails, cluster.edges[1]);
       finish_with_no_harm_to(simulation, {audience});
-      EXPECT_GT(simulation.findings(audience).rewinds, 0);
+      // Those who began without a quorum have no position to go back to.
+      EXPECT_EQ(simulation.findings(audience).rewinds > 0, quorum_lost > 2s);
     }
   }
 }

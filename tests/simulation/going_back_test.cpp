@@ -74,16 +74,14 @@ INSTANTIATE_TEST_SUITE_P(
                       Squeeze{"LoneServerLink", NodeRole::kStream, Shortage::kLink, 1, 0.5}));
 
 TEST(ALoneEdge, ExplainsTheCollapseOfItsLinkToThoseWhoDialAnew) {
-  for (const Duration after : {0s, 1s})
+  for (const Duration after : {-7s, 0s, 1s})
     EXPECT_EQ(rewinds_in({"", NodeRole::kEdge, Shortage::kLink, 1, 0.15}, after), 0);
 }
 
 // Its viewers give it up before its word can reach them.
 TEST(KnownBug, AnEdgeWhoseLinkCollapsesIsTakenForCutOff) {
-  for (const int edges : {1, 3}) {
-    const auto rewinds = rewinds_in({"", NodeRole::kEdge, Shortage::kLink, edges, 0.15}, -7s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rewinds, 0), "rewinds");
-  }
+  const auto rewinds = rewinds_in({"", NodeRole::kEdge, Shortage::kLink, 3, 0.15}, -7s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rewinds, 0), "rewinds");
 }
 
 }  // namespace

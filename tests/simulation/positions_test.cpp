@@ -163,8 +163,7 @@ TEST(Positions, WithNoQuorumVictimsGoBackTogetherHoweverMuchVideoTheyHad) {
   EXPECT_EQ(total(cluster, &EdgeStats::recovered), 0);
 }
 
-// Frame 0 is the only one that is sure to be no later than what an earlier viewing saved.
-TEST(Positions, AVictimWhoBeganWithNoQuorumGoesBackToTheBeginning) {
+TEST(Positions, AVictimWhoBeganWithNoQuorumGoesBackToTheirDevicesPlace) {
   for (const bool edge_fails : {false, true}) {
     Simulation simulation(kSeed, {});
     Cluster& cluster = simulation.cluster();

@@ -180,7 +180,8 @@ export class Session implements Environment {
     // Both are of the time of the last answer, so an offer does not flicker between answers.
     const position = standing?.saver.acknowledged ?? this.position;
     const stored = device?.id !== undefined && device.from === undefined;
-    return this.others.offers(position, device?.id, stored ? undefined : this.from);
+    const offers = this.others.offers(position, device?.id, stored ? undefined : this.from);
+    return offers.filter(({ frame }) => frame >= firstFrame(this.lecture));
   }
 
   /** The kept place from which a first play continues. The store may have a newer one by then. */
@@ -242,6 +243,7 @@ export class Session implements Environment {
 
   /** The next play begins another viewing there, so the place that is left is kept too. */
   takeOffer(frame: number): void {
+    if (this.viewing?.stopped === false) this.viewing.keepPlace();
     this.retire();
     this.releaseDevice();
     this.others.leaveViewing();
@@ -341,6 +343,7 @@ export class Session implements Environment {
       lecture,
       frame,
       near: position,
+      first: firstFrame(lecture),
       mayStayConnected: () => !this.frugal && options.sockets.mayStayConnected(this),
       actedAt,
       speed,
@@ -351,6 +354,7 @@ export class Session implements Environment {
       device: this.device,
       client,
       from: () => this.from,
+      firstPlace: () => this.others.kept[0],
       isBehind: (from) => this.others.isBehind(this.device?.id, from),
       onPlaces: (places, first) => viewing === this.viewing && this.others.learn(places, first),
       onTrouble,

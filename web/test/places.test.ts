@@ -204,6 +204,47 @@ test("two players on a page keep a place each", async (t) => {
   assert.deepEqual(page.store.frames, [upper.position, lower.position]);
 });
 
+test("a pause within an outage goes before the place that the page knew of", async (t) => {
+  const page = returning(t);
+  const session = await page.open(500);
+  page.a.saveFailure = "no_quorum";
+  await play(page, session);
+  await pause(page, session);
+  page.a.saveFailure = undefined;
+  await page.run(10_000);
+  assert.deepEqual(page.store.frames, [session.position, 3000]);
+});
+
+test("a lecture that was finished elsewhere starts again, and spares the page's place", async (t) => {
+  const page = returning(t);
+  const session = await page.open();
+  page.store.saveElsewhere(90_000, { viewing: 5 });
+  await play(page, session);
+  assert(session.position < 100 && page.store.frames.includes(3000));
+});
+
+test("taking an offer in a pause keeps a place that another device had replaced", async (t) => {
+  const page = new Page(t);
+  const session = await pausedAt(page, 1000);
+  const left = session.position;
+  page.store.saveElsewhere(3000, { from: left });
+  session.takeOffer(3000);
+  await play(page, session);
+  await assertKeeps(page, session, [left]);
+});
+
+test("a viewing that a closing stops saves its place", async (t) => {
+  const page = new Page(t);
+  const session = await page.open(1000);
+  await play(page, session);
+  const left = session.position;
+  page.a.refusal = page.b.refusal = "not_found";
+  session.seek(50_000);
+  await page.run(2000);
+  assert(session.viewing!.stopped);
+  assert.deepEqual(page.store.frames, [left]);
+});
+
 test("a pause within an outage is kept, and no other device is blamed", async (t) => {
   const page = returning(t);
   page.a.saveFailure = "no_quorum";

@@ -132,7 +132,8 @@ class Trial {
       }
       if (message.type === "saved") this.noQuorum = false;
       if (message.type === "unsaved") this.noQuorum = message.reason === "no_quorum";
-      if (this.noQuorum) this.rewindLimit = Math.max(this.rewindLimit, this.acknowledged.position);
+      if (this.noQuorum && this.acknowledged.sequence > 0)
+        this.rewindLimit = Math.max(this.rewindLimit, this.acknowledged.position);
     }
     if (this.noQuorum) this.lackedQuorumAt = this.rig.now();
   }
@@ -148,7 +149,8 @@ class Trial {
         index === this.cameInTime?.index &&
         this.rig.recoveredAt.get(frame) === this.cameInTime.recoveredAt;
       if (!stalled || !ranDry || inTime || this.superseded) return;
-      if (this.letGoAt.delete(frame) && this.lackedQuorumAt > last.at) return;
+      const hasNoPlace = this.acknowledged.sequence === 0;
+      if ((this.letGoAt.delete(frame) || hasNoPlace) && this.lackedQuorumAt > last.at) return;
       return assert(frame <= this.acknowledged.position, `frame ${frame} was not acknowledged`);
     }
     if (this.targets.has(frame)) return;

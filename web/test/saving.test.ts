@@ -6,10 +6,12 @@ import { EdgeWatch } from "../player/core/edge-watch.js";
 import type { Link } from "../player/core/link.js";
 import { assertUnbroken, playing, Rig } from "./support/rig.js";
 
+/** Its device's acknowledged position is frame 0. */
 function withNoQuorumFromTheStart(): Rig {
   const rig = new Rig(1010);
   rig.a.saveFailure = rig.b.saveFailure = "no_quorum";
   rig.run(8000);
+  rig.viewing.device.stored = 0;
   return rig;
 }
 
@@ -45,7 +47,7 @@ test("after a stall the screen waits for its first acknowledgement too", () => {
 
 for (const hasty of [false, true]) {
   const who = hasty ? "the player" : "the edge";
-  test(`with nothing acknowledged ${who} goes back to frame 0, and a seek returns`, () => {
+  test(`${who} goes back to the acknowledged position however far that is, and a seek returns`, () => {
     const rig = withNoQuorumFromTheStart();
     rig.a.state = "frozen";
     Object.assign(rig.b, { hasty, storeDelay: 200 });
@@ -194,10 +196,12 @@ test("a `rewound` that is later than the acknowledged position is not believed",
   assert(rig.now() - rig.painted.at(-1)!.at < 50);
 });
 
-test("a stalled screen does not wait again for a store that has just had no quorum", () => {
+test("a stalled screen goes back only when its own save has found no quorum", () => {
   const rig = withNoQuorumFromTheStart();
   rig.a.state = "frozen";
   Object.assign(rig.b, { hasty: true, storeDelay: 1300 });
+  rig.run(1300);
+  assert.deepEqual(rig.starts(), [1010]);
   rig.run(1300);
   assert.deepEqual(rig.starts(), [1010, 0]);
 });

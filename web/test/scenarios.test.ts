@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { runInNewContext } from "node:vm";
 import type { Environment, Socket, SocketEvents } from "../player/core/environment.js";
 import { DEFAULT_LIMITS } from "../player/core/frame-buffer.js";
-import type { EdgeMessage, PlayerMessage, RefusalReason } from "../player/core/protocol.js";
+import type { EdgeMessage, PlayerMessage, RefusalReason, Save } from "../player/core/protocol.js";
 import { Routes } from "../player/core/routes.js";
 import * as timing from "../player/core/timing.js";
 import { Viewing } from "../player/core/viewing.js";
@@ -28,6 +28,10 @@ class ScriptedEdge {
   /** As of the last play. */
   holds = new Map<number, number>();
   saved?: number;
+  saves = 0;
+  stores = 0;
+  /** Present while it lacks a quorum: the further fields of its answers. */
+  outage?: object;
   next = 0;
   /** When the next frame is due to leave. Absent until a run's first has. */
   dueAt?: number;
@@ -82,6 +86,7 @@ class Stage implements Environment {
     const value = Number(rest[0]);
     if (word === "a" || word === "b" || word === "c") return this.direct(this.edges[word], rest);
     if (word === "play") this.play(value);
+    else if (word === "continue") this.play(undefined);
     else if (word === "seek") this.viewing!.seek(value);
     else if (word === "speed") this.viewing!.setSpeed(value);
     else if (word === "pause" || word === "resume") this.viewing![word]();
@@ -101,7 +106,7 @@ class Stage implements Environment {
   }
 
   private direct(edge: ScriptedEdge, [verb, first, ...rest]: string[]): void {
-    const { request = 0, frame = 0, due_in_ms } = edge.plays.at(-1) ?? {};
+    const { request = 0, frame = edge.stores, due_in_ms, save } = edge.plays.at(-1) ?? {};
     switch (verb) {
       case "asked":
         return this.expectPlay(edge, Number(first), JSON.parse(rest.join(" ")) as object);
@@ -166,6 +171,20 @@ class Stage implements Environment {
       case "hurried":
       case "unhurried":
         return assert.equal(edge.hurry > 0, verb === "hurried");
+      case "stores":
+        return void (edge.stores = Number(first));
+      case "lacks-quorum":
+        return void (edge.outage = JSON.parse([first ?? "{}", ...rest].join(" ")) as object);
+      case "has-quorum":
+        edge.hears = true;
+        return void (edge.outage = undefined);
+      case "rewinds":
+        edge.next = Number(first);
+        return this.say(edge, { type: "rewound", frame: edge.next });
+      case "answers":
+        return this.answer(edge, save!);
+      case "heard-saves":
+        return assert.equal(edge.saves, Number(first));
       case "deafens":
         return void (edge.hears = false);
       case "connected":
@@ -176,7 +195,7 @@ class Stage implements Environment {
     }
   }
 
-  private play(frame: number): void {
+  private play(frame: number | undefined): void {
     this.viewing = new Viewing(
       this,
       new Routes(
@@ -210,13 +229,14 @@ class Stage implements Environment {
     if (message.type === "hurry") edge.hurry = message.ms;
     if (message.type !== "save") return;
     edge.saved = message.position;
-    if (!edge.hears) return;
-    this.say(edge, {
-      type: "saved",
-      sequence: message.sequence,
-      position: message.position,
-      epoch: 1,
-    });
+    edge.saves++;
+    if (edge.hears) this.answer(edge, message);
+  }
+
+  private answer(edge: ScriptedEdge, { sequence, position }: Save): void {
+    if (edge.outage)
+      this.say(edge, { type: "unsaved", sequence, reason: "no_quorum", ...edge.outage });
+    else this.say(edge, { type: "saved", sequence, position, epoch: 1 });
   }
 
   private say({ connection }: ScriptedEdge, message: EdgeMessage | ArrayBuffer): void {
@@ -239,7 +259,7 @@ class Stage implements Environment {
     for (let left = within; left > 0 && edge.plays.length === edge.playsSeen; left--) this.wait(1);
     const play: Record<string, unknown> = { ...edge.plays[edge.playsSeen++] };
     assert.equal(play.type, "play");
-    for (const [name, value] of Object.entries(fields)) assert.equal(play[name], value);
+    for (const [name, value] of Object.entries(fields)) assert.equal(play[name] ?? null, value);
   }
 
   private runStarts(): number[] {

@@ -55,6 +55,8 @@ class ViewerEvents {
   // The edge said `interrupted` or `detached`, closed the link, or fell silent.
   virtual void on_feed_lost(Time, std::string_view /*cause*/) {}
   virtual void on_rewound(Time, Frame) {}
+  // The viewing has begun from this stored place, which is its first acknowledged position.
+  virtual void on_continued(Time, Frame) {}
   virtual void on_received(Time, StreamId, Frame, std::string_view /*payload*/) {}
 
   virtual void on_shown(Time, Frame, std::string_view /*payload*/) {}

@@ -16,6 +16,12 @@ class PositionStore {
   // Without a quorum, a write's callback comes within this time of its leaving.
   static constexpr Duration kWriteDeadline = promise::kLongestSave;
 
+  enum class Failure : std::uint8_t {
+    kNoQuorum,  // Too few replicas answered in time. The others say nothing against the store:
+    kHeldUp,    // a quorum has just said that it serves, and it was the way there that stalled;
+    kRivals,    // other writers of the record kept coming first;
+    kUnsent,    // the client had too many requests pending, or has changed to another store.
+  };
   struct Result {
     bool quorum = false;
     // With a quorum: all that its replicas held, merged, and now durable. That includes the write,
@@ -23,9 +29,8 @@ class PositionStore {
     std::optional<PositionRecord> record;
     // The key's shard has not gone back in time since, as by the loss of most of its disks.
     Time intact_since = Time::min();
-    std::optional<Fact> fact;  // In place of `record`, if that is what the key holds.
-    // With no quorum: one has just said that it serves, and it was the way there that stalled.
-    bool held_up = false;
+    std::optional<Fact> fact;              // In place of `record`, if that is what the key holds.
+    Failure failure = Failure::kNoQuorum;  // Without a quorum's answer.
     // With no quorum: a replica has answered with a fact, which may not be durable.
     bool fact_seen = false;
 

@@ -17,7 +17,8 @@ class Reviser : public std::enable_shared_from_this<Reviser> {
       : store_(store), task_(std::move(task)), began_(now) {}
 
   void reserve(Time now) {
-    if (++attempts_ > kMostAttempts) return task_.done(now, {});
+    if (++attempts_ > kMostAttempts)
+      return task_.done(now, {.failure = PositionStore::Failure::kRivals});
     const WallTime clock =
         task_.clock == 0 ? store_.clock(now, task_.key) : task_.clock + (now - began_) / 1us;
     own_ = {record().reserved.generation, record().reserved.counter + 1, task_.author};

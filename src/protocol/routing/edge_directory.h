@@ -50,14 +50,18 @@ class EdgeDirectory {
   virtual bool turns_newcomers_away() const { return draining(); }
   // It drains because it cannot save, while other edges can and have room.
   virtual bool stranded() const = 0;
-  // It cannot save, and has heard nothing from most zones for a second. Either they are dead, or
-  // they go on without this one. Only viewers can find out which, by trying their edges.
+  // It cannot save, and has heard nothing from most zones, or from anybody, for a second. Either
+  // they are dead, or they go on without this one. Only viewers can find out which, by trying their
+  // edges.
   virtual bool severed() const { return false; }
   // While its last save was failing it reached no quorum, and another edge did, or most zones fell
   // silent. It is known before `stranded` or `severed`.
   virtual bool others_can_save(Time now) const = 0;
   // Another edge reached the store when it last got a word through, however long that took.
   virtual bool others_lately_saved(Time /*now*/) const { return false; }
+  // In an outage of the store, what has lately become of the edge that viewers dial there, or of
+  // this one if that is empty. The first call has that edge asked, so a later one knows more.
+  virtual wire::EdgeHealth health_of(Time /*now*/, const Address& /*edge*/) const { return {}; }
   // Before the first map, a route to this edge alone.
   virtual wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const = 0;
   // The edge where a stream at `position` belongs, if that is another and has room for it.

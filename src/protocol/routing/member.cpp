@@ -162,7 +162,7 @@ Time Member::poll(Time now) {
 
 Time Member::consult_witnesses(Time now) {
   const bool was_unheard = witnesses_.unheard();
-  const Time next = witnesses_.poll(now);
+  const Time next = witnesses_.poll(now, last_heard_);
   // A director on this side must know before it gives the other zones up.
   if (witnesses_.unheard() != was_unheard) next_beat_ = now;
   if (witnesses_.severed() == severed()) return next;
@@ -176,7 +176,7 @@ Time Member::consult_witnesses(Time now) {
                config_.self.name);
   ClusterMap map = router_.map();
   for (auto& [name, node] : map.nodes) {
-    node.draining |= witnesses_.hears(node.zone);
+    node.draining |= witnesses_.hears(node.zone) && !witnesses_.alone();
     node.full = node.spent;  // The reserve is kept for just this.
   }
   beyond_.emplace(std::move(map));

@@ -82,6 +82,9 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   bool severed() const override { return beyond_.has_value(); }
   bool others_can_save(Time now) const override { return witnesses_.others_can_save(now); }
   bool others_lately_saved(Time now) const override { return witnesses_.others_lately_saved(now); }
+  wire::EdgeHealth health_of(Time now, const Address& edge) const override {
+    return witnesses_.health_of(now, edge);
+  }
   wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const override;
   std::optional<Address> better_edge(Time now, const RouteKey& group, Frame lecture_frames,
                                      double position) const override;

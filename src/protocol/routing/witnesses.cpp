@@ -21,6 +21,9 @@ constexpr Duration kFreshReach = kLongestSave * 85 / 100;
 constexpr int kRoundsToAnswer = 3;
 static_assert(kStoreLostAfter + kRoundsToAnswer * kRound < kLongestSave);
 
+// By then the victims of an edge's trouble have recovered.
+constexpr Duration kSoundAfter = promise::kRecovery + kLongestSave;
+
 constexpr std::size_t kWitnessesInOwnZone = 4;
 constexpr std::size_t kWitnessesInOtherZone = 2;
 constexpr std::string_view kQuestion = "store?";
@@ -32,7 +35,7 @@ Time Witnesses::reached() const { return store_reached_().value_or(Time::min());
 bool Witnesses::others_can_save(Time now) const {
   const Time since = now - kFreshReach;
   // A cut that has just ended has still cost saves their time.
-  const bool was_unheard = unheard_at_ >= since && !severed();
+  const bool was_unheard = (unheard_at_ >= since || alone()) && !severed();
   return was_unheard || (reached_by_any_ >= since && reached() < since);
 }
 
@@ -42,9 +45,37 @@ bool Witnesses::others_lately_saved(Time now) const {
   });
 }
 
-bool Witnesses::unheard() const { return silent_since_ <= read_until_ - kRoundsToAnswer * kRound; }
+bool Witnesses::unheard() const {
+  return std::min(silent_since_, alone_since_) <= read_until_ - kRoundsToAnswer * kRound;
+}
 
-bool Witnesses::severed() const { return silent_since_ <= read_until_ - kLongestSave; }
+bool Witnesses::severed() const {
+  return std::min(silent_since_, alone_since_) <= read_until_ - kLongestSave;
+}
+
+bool Witnesses::is_sound(Time now) const {
+  return now <= poll_due_ + kRoundsToAnswer * kRound && troubled_at_ < now - kSoundAfter;
+}
+
+wire::EdgeHealth Witnesses::health_of(Time now, const Address& edge) const {
+  using enum wire::EdgeHealth;
+  if (edge.empty() || edge == self_.address) return is_sound(now) ? kSound : kUnknown;
+  const auto is_named = [&](const auto& entry) { return entry.second.address == edge; };
+  if (std::ranges::none_of(map_.nodes, is_named)) return kFailed;  // The director has given it up.
+  doubted_[edge] = now + promise::kRecovery;
+  for (const auto& [address, witness] : witnesses_) {
+    if (witness.for_viewers != edge) continue;
+    if (witness.sound && witness.heard >= now - kRoundsToAnswer * kRound) return kSound;
+    if (witness.owes_since <= network_.read_until(now) - kFreshReach) return kFailed;
+  }
+  return kUnknown;
+}
+
+Time Witnesses::unanswered_since() const {
+  Time since = witnesses_.empty() ? kNever : Time::min();
+  for (const auto& [address, witness] : witnesses_) since = std::max(since, witness.owes_since);
+  return since;
+}
 
 bool Witnesses::hears(const ZoneName& zone) const {
   return zone == self_.zone || std::ranges::any_of(witnesses_, [&](const auto& entry) {
@@ -60,28 +91,34 @@ bool Witnesses::most_zones_are_silent() const {
          std::ssize(zones);
 }
 
-Time Witnesses::poll(Time now) {
+Time Witnesses::poll(Time now, Time director_heard) {
   if (!store_reached_) return kNever;
+  if (now > poll_due_ + kRoundsToAnswer * kRound) troubled_at_ = now;
   std::erase_if(askers_, [&](const auto& asker) {
     const bool done = now - asker.second > control::kLongestWait;
     if (done) network_.close(asker.first);
     return done;
   });
   if (const Time lost = reached() + kStoreLostAfter; now < lost) {
-    silent_since_ = kNever;
-    return lost;
+    silent_since_ = alone_since_ = kNever;
+    return poll_due_ = lost;
   }
-  if (now < next_round_) return next_round_;
-  choose();
+  if (now < next_round_) return poll_due_ = next_round_;
+  choose(now);
   for (auto& [address, witness] : witnesses_) ask(now, address, witness);
   read_until_ = network_.read_until(now);
   silent_since_ = most_zones_are_silent() ? std::min(silent_since_, now) : kNever;
-  if (unheard()) unheard_at_ = now;
-  return next_round_ = now + kRound;
+  const Time unanswered = unanswered_since();
+  const bool hears_no_edge = unanswered <= read_until_ - kRoundsToAnswer * kRound;
+  alone_since_ = hears_no_edge && director_heard <= read_until_ - kFreshReach ? unanswered : kNever;
+  if (unheard() && silent_since_ != kNever) unheard_at_ = now;
+  if (unheard() || hears_no_edge) troubled_at_ = now;
+  return poll_due_ = next_round_ = now + kRound;
 }
 
 // Each edge has an order of its own, so that no other is asked by them all.
-void Witnesses::choose() {
+void Witnesses::choose(Time now) {
+  std::erase_if(doubted_, [now](const auto& entry) { return entry.second < now; });
   std::multimap<std::pair<bool, std::uint64_t>, const NodeInfo*> edges;
   for (const auto& [name, node] : map_.nodes) {
     if (node.role == NodeRole::kEdge && name != self_.name)
@@ -91,9 +128,11 @@ void Witnesses::choose() {
   std::map<ZoneName, std::size_t> seen;
   for (const auto& [rank, edge] : edges) {
     const std::size_t most = edge->zone == self_.zone ? kWitnessesInOwnZone : kWitnessesInOtherZone;
-    if (++seen[edge->zone] > most) continue;
+    if (++seen[edge->zone] > most && !doubted_.contains(edge->address)) continue;
     witnesses_.insert(former.extract(edge->admin_address));
-    witnesses_[edge->admin_address].zone = edge->zone;
+    Witness& witness = witnesses_[edge->admin_address];
+    witness.zone = edge->zone;
+    witness.for_viewers = edge->address;
   }
   for (const auto& [address, witness] : former) {
     if (witness.link != 0) network_.close(witness.link);
@@ -102,14 +141,14 @@ void Witnesses::choose() {
 
 // After a cut TCP waits for seconds before it sends again, so a silent witness is dialled anew.
 void Witnesses::ask(Time now, const Address& address, Witness& witness) {
-  if (!witness.has_answered) {
+  if (witness.owes_since != kNever) {
     if (now < witness.asked + promise::kRecovery) return;
     if (witness.link != 0) network_.reset(std::exchange(witness.link, 0));
   }
   if (witness.link == 0)
     witness.link = network_.dial_node(address + std::string(kNodeLinkPath), *this);
   witness.asked = now;
-  witness.has_answered = false;
+  witness.owes_since = std::min(witness.owes_since, now);
   network_.send(witness.link, Encoding::kBinary, make_bytes(std::string(kQuestion)));
 }
 
@@ -117,6 +156,7 @@ void Witnesses::answer(Time now, LinkId link) {
   askers_[link] = now;
   control::Testimony testimony;
   testimony.set_reached_ago_us((now - std::max(reached(), now - kLongestSave)).count());
+  testimony.set_sound(is_sound(now));
   network_.send(link, Encoding::kBinary, make_bytes(testimony.SerializeAsString()));
 }
 
@@ -132,7 +172,8 @@ void Witnesses::on_message(Time now, LinkId link, Encoding /*encoding*/, std::st
   if (witness == nullptr) return message == kQuestion ? answer(now, link) : network_.close(link);
   control::Testimony testimony;
   if (!testimony.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
-  witness->has_answered = true;
+  witness->owes_since = kNever;
+  witness->sound = testimony.sound();
   witness->heard = now;
   witness->could_save = testimony.reached_ago_us() * 1us <= kFreshReach;
   // The answer may have been held up for any time, so its age counts from the question.

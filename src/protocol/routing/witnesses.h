@@ -6,6 +6,7 @@
 
 #include "base/core/network.h"
 #include "protocol/routing/cluster_map.h"
+#include "protocol/wire/viewer_messages.h"
 
 namespace convoy {
 
@@ -32,8 +33,11 @@ class Witnesses final : public LinkHandler {
   bool unheard() const;
   // Its own zone always counts as heard.
   bool hears(const ZoneName& zone) const;
+  // It hears no other edge and no director.
+  bool alone() const { return alone_since_ != kNever; }
+  wire::EdgeHealth health_of(Time now, const Address& edge) const;
 
-  Time poll(Time now);
+  Time poll(Time now, Time director_heard = kNever);
   // Give it the links that other edges open, too.
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
   void on_close(Time now, LinkId link) override;
@@ -41,16 +45,21 @@ class Witnesses final : public LinkHandler {
  private:
   struct Witness {
     ZoneName zone;
+    Address for_viewers;
     LinkId link = 0;
     Time asked = Time::min();
-    bool has_answered = false;  // Since then.
+    Time owes_since = kNever;
     Time heard = Time::min();
     bool could_save = false;  // By that answer.
+    bool sound = false;
   };
 
   Time reached() const;
+  bool is_sound(Time now) const;
+  // Since when every witness has owed an answer.
+  Time unanswered_since() const;
   Witness* find(LinkId link);
-  void choose();
+  void choose(Time now);
   void ask(Time now, const Address& address, Witness& witness);
   void answer(Time now, LinkId link);
   bool most_zones_are_silent() const;
@@ -61,6 +70,11 @@ class Witnesses final : public LinkHandler {
   StoreReached store_reached_;
   std::map<Address, Witness> witnesses_;
   std::map<LinkId, Time> askers_;  // When each last asked.
+  // Edges that viewers have left are witnesses too, until these times.
+  mutable std::map<Address, Time> doubted_;
+  Time poll_due_ = Time::min();
+  Time troubled_at_ = kNever;  // It last started, stalled or heard nobody.
+  Time alone_since_ = kNever;
   Time reached_by_any_ = Time::min();
   Time next_round_ = Time::min();
   Time read_until_;  // At the last round.

@@ -97,6 +97,7 @@ std::string_view name_of(UnsavedReason reason) { return enum_name(reason); }
 std::string_view name_of(DetachReason reason) { return enum_name(reason); }
 std::string_view name_of(Shortage shortage) { return enum_name(shortage); }
 std::string_view name_of(Cause cause) { return enum_name(cause); }
+std::string_view name_of(EdgeHealth health) { return enum_name(health); }
 
 std::string encode(const PlayerMessage& message) { return Writer().message(message); }
 std::string encode(const EdgeMessage& message) { return Writer().message(message); }

@@ -23,6 +23,9 @@ template <>
 inline constexpr auto kNames<UnsavedReason> = std::to_array<std::string_view>({"no_quorum",
                                                                                "superseded"});
 template <>
+inline constexpr auto kNames<EdgeHealth> = std::to_array<std::string_view>({"unknown", "sound",
+                                                                            "failed"});
+template <>
 inline constexpr auto kNames<DetachReason> =
     std::to_array<std::string_view>({"slow_reader", "no_slot", "edge_stalled"});
 template <>
@@ -69,6 +72,7 @@ void fields(auto& io, Is<Save> auto& save) {
   io.optional("pressed_ms", save.pressed_ago);
   io.optional("awaited", save.awaited);
   io.optional("seen", save.seen);
+  io.optional("follows", save.follows);
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
 }
 
@@ -96,6 +100,7 @@ void fields(auto& io, Is<Play> auto& play) {
   io.optional("acknowledged", play.acknowledged);
   io.optional("pass", play.pass);
   io.optional("waited_ms", play.waited);
+  io.optional("silent", play.silent);
   io.check(is_offered_speed(play.speed), "\"speed\" must be 75, 100, 125, 150, 175 or 200");
   io.check(play.rendition <= kLastRendition, "\"rendition\" must be from 0 to 15");
   io.check(play.reason == PlayReason::kStart || play.viewing != 0,
@@ -181,6 +186,8 @@ void fields(auto& io, Is<Unsaved> auto& unsaved) {
   io.optional("kept", unsaved.kept);
   io.optional("epoch", unsaved.epoch);
   io.optional("places", unsaved.places);
+  io.optional("edge", unsaved.edge);
+  io.optional("silent", unsaved.silent);
 }
 
 void fields(auto& io, Is<Ticket> auto& ticket) {

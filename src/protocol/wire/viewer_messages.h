@@ -35,6 +35,14 @@ struct Seen {
   std::vector<Duration> freezes;  // Between two frames.
 };
 
+// Where one of the student's viewings left off.
+struct KeptPlace {
+  Frame frame = 0;
+  std::uint64_t viewing = 0;
+  std::uint64_t time = 0;  // Of the save, in seconds since 1970, or 0.
+  bool operator==(const KeptPlace&) const = default;
+};
+
 struct Save {
   std::uint64_t sequence = 0;
   Frame position = 0;
@@ -46,6 +54,7 @@ struct Save {
   std::optional<Duration> pressed_ago;
   bool awaited = false;  // The screen waits for the answer.
   std::optional<Seen> seen;
+  std::optional<KeptPlace> follows;  // The player knew of it while it still played.
 };
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
@@ -78,6 +87,7 @@ struct Play {
   std::optional<Frame> acknowledged;
   std::string pass;
   Duration waited{};  // The screen has been owed a frame for this long.
+  Address silent;     // In a recovery: the edge whose silence is the only sign of a failure.
 };
 
 struct Halt {
@@ -201,14 +211,6 @@ struct AskAgain {};
 
 struct Ended {};
 
-// Where one of the student's viewings left off.
-struct KeptPlace {
-  Frame frame = 0;
-  std::uint64_t viewing = 0;
-  std::uint64_t time = 0;  // Of the save, in seconds since 1970, or 0.
-  bool operator==(const KeptPlace&) const = default;
-};
-
 // Each answer to a save has the other viewings' places, the latest first.
 struct Saved {
   std::uint64_t sequence = 0;
@@ -219,6 +221,9 @@ struct Saved {
 
 enum class UnsavedReason : std::uint8_t { kNoQuorum, kSuperseded };
 
+// What an edge has found out about the last few seconds of an edge, which may be itself.
+enum class EdgeHealth : std::uint8_t { kUnknown, kSound, kFailed };
+
 struct Unsaved {
   std::uint64_t sequence = 0;
   UnsavedReason reason = UnsavedReason::kNoQuorum;
@@ -226,6 +231,9 @@ struct Unsaved {
   bool kept = false;              // The save is stored all the same, behind that one.
   std::uint64_t epoch = 0;
   std::vector<KeptPlace> places;
+  // With kNoQuorum: of this edge, and of the one that a recovery has named as silent.
+  EdgeHealth edge = EdgeHealth::kUnknown;
+  EdgeHealth silent = EdgeHealth::kUnknown;
 };
 
 struct Ticket {
@@ -352,6 +360,7 @@ std::string_view name_of(UnsavedReason reason);
 std::string_view name_of(DetachReason reason);
 std::string_view name_of(Shortage shortage);
 std::string_view name_of(Cause cause);
+std::string_view name_of(EdgeHealth health);
 
 // What a report calls a refusal or a detachment.
 template <typename Reason>

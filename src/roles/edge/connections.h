@@ -45,7 +45,8 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   }
   Viewer* find(LinkId link) override;
   void serve(Time now, Viewer& viewer) override;
-  bool backlogged(Time now) const override { return shedding_.backlogged(now); }
+  bool hindered(Time now) const override;
+  wire::EdgeHealth health_of(Time now, const Address& edge) const override;
   bool overloaded(Time now) const override { return shedding_.overloaded(now); }
 
   void handle(Time now, Viewer& viewer, const wire::Play& play);
@@ -110,6 +111,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   std::unordered_map<StudentId, std::vector<Viewer*>> connections_by_student_;
   std::map<Demand, int> waiting_;  // Connections that were refused, and may ask again.
   Time next_round_ = kNever;
+  Time cut_off_at_ = Time::min();  // When it last heard no stream server.
   std::uint64_t round_ = 0;
   std::uint64_t empty_rounds_ = 0;
 };

@@ -50,6 +50,18 @@ Time Connections::poll(Time now) {
       {early, table, sender_.pacer().poll(now), plays_.next_look(), recovery_.next_round()});
 }
 
+// After a cut, an edge with witnesses learns from them whether the store is well.
+bool Connections::hindered(Time now) const {
+  return shedding_.backlogged(now) ||
+         (now < cut_off_at_ + promise::kLongestSave && !directory_.spare_edge(0));
+}
+
+// A lone edge has no witness to tell it of its own cut.
+wire::EdgeHealth Connections::health_of(Time now, const Address& edge) const {
+  const bool was_cut_off = now < cut_off_at_ + promise::kRecovery;
+  return was_cut_off ? wire::EdgeHealth::kUnknown : directory_.health_of(now, edge);
+}
+
 // Servers count from the last orders that they had, which are older than the stall.
 bool Connections::stalled(Time now) const {
   const Time since = std::min(next_round_, table_.sources().links().unheard_since());
@@ -105,7 +117,10 @@ void Connections::make_rounds(Time now) {
   stats_.fed_viewers = 0;
   std::vector<LinkId> gone;
   const bool cut_off = table_.sources().links().answering() == 0;
-  if (cut_off) notice_deafness(now);
+  if (cut_off) {
+    cut_off_at_ = now;
+    notice_deafness(now);
+  }
   auto foreseen = std::next(index_.begin(), std::min(kViewersForeseen, std::ssize(index_)));
   for (const auto& [link, each] : index_) {
     if (foreseen != index_.end()) (foreseen++)->second->prefetch_for_round();

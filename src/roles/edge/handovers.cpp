@@ -163,8 +163,8 @@ void Handovers::move_on(Time now, Viewer& viewer) {
   if (viewer.request || !viewer.writer || now < viewer.told.next_idle_offer_) return;
   if (mover_.awaits_turn(viewer.round) && !viewer.writer->owes_answer()) return;
   const std::optional<Address> edge =
-      next_edge(now, route_key(viewer, directory_), viewer.lecture.frames, viewer.acknowledged,
-                viewer.told.idle_offers_);
+      next_edge(now, route_key(viewer, directory_), viewer.lecture.frames,
+                viewer.acknowledged.value_or(0), viewer.told.idle_offers_);
   if (!edge) return;
   viewer.told.next_idle_offer_ = now + kIdleOfferEvery + rest_after(++viewer.told.idle_offers_);
   if (viewer.fed()) return plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});

@@ -18,6 +18,10 @@ bool is_first(std::uint64_t viewing, const Places& places) {
   return !places.empty() && places.front().viewing == viewing;
 }
 
+wire::KeptPlace as_told(const Place& place) {
+  return {place.frame, place.viewing & wire::kLargestInteger, place.time / (1s / 1us)};
+}
+
 }  // namespace
 
 std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
@@ -25,7 +29,7 @@ std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
   std::vector<wire::KeptPlace> places;
   for (const Place& place : record.shown()) {
     if (viewing != 0 && place.viewing == viewing) continue;
-    places.push_back({place.frame, place.viewing & wire::kLargestInteger, place.time / (1s / 1us)});
+    places.push_back(as_told(place));
   }
   return places;
 }
@@ -49,7 +53,10 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 }
 
 void PositionWriter::save(Time now, const wire::Save& save) {
-  if (!waiting_ || save.sequence >= waiting_->sequence) waiting_ = save;
+  if (!waiting_ || save.sequence >= waiting_->sequence) {
+    waiting_ = save;
+    waiting_after_ = ticketed_at_;
+  }
   if (!busy_) answer_by_ = now + promise::kLongestSave - promise::kCoveredDelay;
   came_early_ = began_at_.has_value();
   // A viewing's first may need a ticket, which must come before a pause does.
@@ -63,7 +70,8 @@ void PositionWriter::hurry() {
   hurried_ = hurried_ || busy_ || waiting_;
 }
 
-wire::Ticket PositionWriter::ticket_to_repeat() const {
+wire::Ticket PositionWriter::ticket_to_repeat(Time now) {
+  ticketed_at_ = now;
   return {in_hand_.sequence, in_hand_.epoch, std::nullopt,
           places_for_players(known_.record.value_or(PositionRecord()), viewing_)};
 }
@@ -72,7 +80,7 @@ PositionStore::Urgency PositionWriter::urgency() const {
   using enum PositionStore::Urgency;
   if (in_haste_) return kVictim;
   if (!hurried_) return kRoutine;
-  const bool early = began_at_ || came_early_;
+  const bool early = (began_at_ || came_early_) && in_hand_after_ == Time::min();
   return early && !in_hand_.awaited && !in_hand_.interrupted ? kSoon : kPrompt;
 }
 
@@ -80,6 +88,7 @@ void PositionWriter::begin_next(Time now) {
   busy_ = waiting_.has_value();
   if (!waiting_) return;
   in_hand_ = *std::exchange(waiting_, std::nullopt);
+  in_hand_after_ = waiting_after_;
   // These nearly always change the list, so an update would be a round wasted. Others must not
   // write an erased student's id again.
   const bool changes_list =
@@ -121,7 +130,7 @@ void PositionWriter::revise_list(Time now) {
 
 Place PositionWriter::place_to_save(Time now) const {
   return {viewing_, in_hand_.sequence, in_hand_.position, store_.clock(now, key_),
-          in_hand_.client != 0 ? in_hand_.client : default_client_};
+          live_client(in_hand_.client != 0 ? in_hand_.client : default_client_)};
 }
 
 std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& record) const {
@@ -136,6 +145,7 @@ std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& 
 
   Place saved = place_to_save(now);
   saved.time = std::max(saved.time, listed ? own->time : record.erased + 1);
+  saved.time = time_of_save(stored, viewing_, saved.time);
   if (listed && own->sequence >= saved.sequence) saved = *own;
 
   std::vector<Place> places(stored.begin(), stored.end());
@@ -150,6 +160,9 @@ std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& 
     places.insert(places.begin(), saved);
   } else if (listed) {
     places[own - stored.begin()] = saved;
+  } else if (source == stored.end() && (in_hand_.claim || in_hand_.epoch != 0) && !is_recent(now)) {
+    // It may have been on its way while a later one was stored, and that place was replaced.
+    return stored;
   } else if (!in_hand_.claim || source != stored.end() || stored.size() < kMostPlaces) {
     // A claim makes no room until its ticket is back, as it may then take its own client's first.
     places.insert(places.begin() + 1, saved);
@@ -166,10 +179,11 @@ bool PositionWriter::follows_erasure(Time now, const PositionRecord& record) con
   return store_.clock(now, key_) > record.erased + (now - opened_ + *in_hand_.pressed_ago) / 1us;
 }
 
-// Either it took up a ticket that was given after that save, or the shard may have gone back in
-// time to before the viewing became first.
+// It took up a ticket that was given after that save, or knew of the save while it played, or the
+// shard may have gone back in time to before the viewing became first.
 bool PositionWriter::follows(Time now, const Place& place) const {
   if (in_hand_.epoch == offer_ && overtakes_ == place) return true;
+  if (in_hand_.follows == as_told(place)) return true;
   return place.time + kAllSteps < in_hand_.epoch &&
          in_hand_.epoch < least_generation(now, store_.clock(now, key_), known_);
 }
@@ -179,7 +193,10 @@ void PositionWriter::answer(Time now) {
   const Places stored = record.shown();
   const auto own = std::ranges::find(stored, viewing_, &Place::viewing);
   const bool kept = own != stored.end();
-  if (kept) began_at_.reset();
+  if (kept) {
+    began_at_.reset();
+    ticketed_at_ = Time::min();
+  }
   if (in_hand_.epoch == offer_) overtakes_.reset();
   std::vector<wire::KeptPlace> others = places_for_players(record, viewing_);
   const auto epoch = [&](WallTime least) {
@@ -192,18 +209,23 @@ void PositionWriter::answer(Time now) {
                                    std::move(others)});
   }
   if (!in_hand_.claim) {
+    if (!kept && follows_erasure(now, record)) return finish(now, ticket_to_repeat(now));
     return finish(now, wire::Unsaved{in_hand_.sequence, wire::UnsavedReason::kSuperseded,
                                      record.place(), kept, kept ? epoch(0) : 0, std::move(others)});
   }
   // The claim may have been delayed, and only the player knows whether it is still playing.
-  offer_ = epoch(epoch(0) + 1 + random_below(random_, kLongestStep));
-  overtakes_ = stored.empty() ? std::nullopt : std::optional(stored.front());
+  const std::optional<Place> first = stored.empty() ? std::nullopt : std::optional(stored.front());
+  // An offer stands until the first place moves, as its answer may be on the way.
+  if (!first || overtakes_ != first || offer_ <= epoch(0))
+    offer_ = epoch(epoch(0) + 1 + random_below(random_, kLongestStep));
+  overtakes_ = first;
+  ticketed_at_ = now;
   finish(now, wire::Ticket{in_hand_.sequence, offer_, record.place(), std::move(others)});
 }
 
 PositionStore::Callback PositionWriter::then(void (PositionWriter::*next)(Time)) {
   return [self = shared_from_this(), next](Time now, const PositionStore::Result& result) {
-    self->held_up_ = result.held_up;
+    self->failure_ = result.failure;
     if (!result.quorum) return self->finish(now, wire::Unsaved{self->in_hand_.sequence});
     self->known_ = result;
     std::invoke(next, *self, now);

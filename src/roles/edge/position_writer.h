@@ -28,16 +28,16 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   // The answer to the save in hand may be kept back until then.
   Time answer_by() const { return answer_by_; }
   // As the store said of the save in hand.
-  bool held_up() const { return held_up_; }
+  PositionStore::Failure failure() const { return failure_; }
 
-  // `saved` is the stored place that a play with no frame was given.
+  // `saved` is the stored place from which a play with no frame continues.
   void on_admitted(const wire::Play& play, std::optional<Frame> saved);
   // One save is in hand at a time, and only the newest waits behind it.
   void save(Time now, const wire::Save& save);
   // The saves that it has now wait for no gathering.
   void hurry();
   // Has the player repeat the save in hand, and gives it nothing that it had not.
-  wire::Ticket ticket_to_repeat() const;
+  wire::Ticket ticket_to_repeat(Time now);
 
  private:
   PositionStore::Urgency urgency() const;
@@ -52,6 +52,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   Place place_to_save(Time now) const;
   // The list with the save in hand. Nothing if an erasure forbids it.
   std::optional<Places> with_save(Time now, const PositionRecord& record) const;
+  // Whether the save in hand is known to be recent, as it came in answer to a ticket.
+  bool is_recent(Time now) const { return now < in_hand_after_ + promise::kRecovery; }
   // Whether the student is known to have pressed play since the record's erasure.
   bool follows_erasure(Time now, const PositionRecord& record) const;
   // Whether the viewing is known to have played after that place was saved.
@@ -74,9 +76,12 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   wire::Save in_hand_;
   std::optional<wire::Save> waiting_;
+  Time ticketed_at_ = Time::min();    // Until a save is kept.
+  Time in_hand_after_ = Time::min();  // What that was when each of the two saves came.
+  Time waiting_after_ = Time::min();
   Time answer_by_ = Time::min();
   bool busy_ = false;
-  bool held_up_ = false;
+  PositionStore::Failure failure_{};
   bool came_early_ = false;  // The latest save came before any was kept.
   bool hurried_ = false;     // Until it has no save left.
   bool in_haste_ = false;    // Until the save that came with a recovery is answered.

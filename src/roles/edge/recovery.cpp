@@ -23,6 +23,7 @@ void Recovery::ask(Time now, Viewer::Victim& victim, bool has_place,
                    std::optional<Frame> interrupted_at) {
   victim.step_ = has_place ? Step::kAsked : Step::kSettled;
   victim.ticketed_ = false;
+  victim.silent_edge_.clear();
   victim.interrupted_at_ = interrupted_at;
   victim.answer_by_ = now + promise::kPlaceAnswer;
 }
@@ -80,6 +81,8 @@ void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
   gathering.last_asked = now;
   table_.seat(now, viewer, *stream, frame);
   ask(now, viewer.victim, play.save.has_value(), std::nullopt);
+  viewer.victim.silent_edge_ = play.silent;
+  if (play.save) directory_.health_of(now, play.silent);  // It is asked while the save runs.
   ++sender_.stats().recovered;
   next_round_ = std::min(next_round_, now + kRound);
 }
@@ -113,7 +116,8 @@ void Recovery::on_save_answered(Time now, Viewer& viewer, const wire::EdgeMessag
     victim.step_ = saved->sequence >= victim.awaited_sequence_ ? Step::kSettled : Step::kSaving;
   } else if (unsaved != nullptr) {
     // Also for an earlier save: the place's own waits behind it, and would fail too late.
-    victim.step_ = victim.superseded_ ? Step::kSettled : Step::kUnsaved;
+    const bool goes_on = victim.superseded_ || unsaved->silent == wire::EdgeHealth::kSound;
+    victim.step_ = goes_on ? Step::kSettled : Step::kUnsaved;
   } else if (victim.step_ == Step::kSaving &&
              std::get<wire::Ticket>(answer).sequence >= victim.awaited_sequence_) {
     // It is the player's turn again. What the store took for a first ticket is not the player's
@@ -183,7 +187,7 @@ void Recovery::restart(Time now, const Gathering& gathering, SharedStream& strea
 }
 
 // Without a quorum, a viewer who has run out of video may not go on past their last acknowledged
-// position, so they go back to it.
+// position, so they go back to it. One who has none goes on.
 void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
   std::vector<Viewer*> stalled = stream.audience();
   std::erase_if(stalled, [&](const Viewer* viewer) {
@@ -191,7 +195,7 @@ void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
     const Frame lacks =
         std::max(stream.next_for(*viewer), viewer->victim.interrupted_at_.value_or(0));
     return viewer->victim.step_ != Step::kUnsaved || stands_at < lacks ||
-           viewer->acknowledged >= stands_at;
+           viewer->acknowledged.value_or(stands_at) >= stands_at;
   });
   std::ranges::stable_sort(stalled, {}, &Viewer::acknowledged);
   // A stream's own brake ends with it. A rest as long as a window's allowance does as well.
@@ -199,7 +203,7 @@ void Recovery::rewind_unsaved(Time now, SharedStream& stream) {
       stream.scheduled() ? stream.schedule().due(stream.next()) + kWindowAllowance : Time{};
   SharedStream* shared = nullptr;
   for (Viewer* viewer : stalled) {
-    const Frame acknowledged = std::max(viewer->acknowledged, stream.lecture().first);
+    const Frame acknowledged = std::max(viewer->acknowledged.value_or(0), stream.lecture().first);
     if (acknowledged >= stream.lecture().frames) continue;
     if (shared == nullptr || acknowledged - shared->next() > kRewindSpread) {
       shared = &table_.create(now, stream.group(), stream.lecture(), acknowledged, start);

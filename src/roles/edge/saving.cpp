@@ -19,8 +19,10 @@ void Saving::read_saved_position(Time now, Viewer& viewer) {
                 if (!result.quorum)
                   return listener_.refuse(then, *asker, RefusalReason::kNoQuorum, {});
                 const Frame saved = result.place().value_or(0);
-                asker->request->saved = result.place();
                 const LectureInfo& lecture = asker->request->lecture;
+                // One that a trim has cut off is not played from, and is kept for its undoing.
+                if (saved >= lecture.first && saved <= lecture.frames)
+                  asker->request->saved = result.place();
                 asker->request->play.frame =
                     std::max(saved < lecture.frames ? saved : 0, lecture.first);
                 listener_.serve(then, *asker);
@@ -34,7 +36,7 @@ std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Reques
   if (id == 0) id = 1 + random_below(random_, wire::kLargestInteger);
   if (starts || !viewer.writer || id != viewer.writer->viewing()) {
     hurry(viewer);
-    viewer.acknowledged = starts ? 0 : play.acknowledged.value_or(0);
+    viewer.acknowledged = request.saved == play.frame ? request.saved : play.acknowledged;
     viewer.writer = std::make_shared<PositionWriter>(
         now, store_, random_, PositionKey{viewer.grant.student, play.lecture}, id,
         [this, link = viewer.link, id](Time then, const auto& answer) {
@@ -67,17 +69,26 @@ void Saving::on_save_answered(Time now, LinkId link, std::uint64_t viewing,
   if (no_quorum) ++sender_.stats().unsaved;
   Viewer* viewer = listener_.find(link);
   if (viewer == nullptr || viewer->writer->viewing() != viewing) return;
-  // Its player would take that for an outage of the store, and go back by itself.
-  if (no_quorum && viewer->victim.sent_away()) return;
-  // One who has dialled anew may not have heard it.
-  if (no_quorum && listener_.overloaded(now)) sender_.tell(now, *viewer, wire::Overloaded{});
-  if (no_quorum && (viewer->writer->held_up() || listener_.backlogged(now)))
-    return sender_.tell(now, *viewer, viewer->writer->ticket_to_repeat());
+  if (no_quorum) return on_save_failed(now, *viewer, *unsaved);
   if (saved != nullptr) viewer->acknowledged = saved->position;
   Recovery::on_save_answered(now, *viewer, answer);
   const bool can_wait = saved != nullptr && viewer->last_sent + edge_rules::kLongestSilence <=
                                                 viewer->writer->answer_by();
   can_wait ? sender_.tell_with_next(now, *viewer, answer) : sender_.tell(now, *viewer, answer);
+}
+
+// Only `no_quorum` sends anybody back, so it is not said if there is another cause.
+void Saving::on_save_failed(Time now, Viewer& viewer, wire::Unsaved unsaved) {
+  if (viewer.victim.sent_away()) return;
+  // One who has dialled anew may not have heard it.
+  if (listener_.overloaded(now)) sender_.tell(now, viewer, wire::Overloaded{});
+  if (viewer.writer->failure() != PositionStore::Failure::kNoQuorum || listener_.hindered(now))
+    return sender_.tell(now, viewer, viewer.writer->ticket_to_repeat(now));
+  unsaved.edge = listener_.health_of(now, {});
+  if (const Address silent = viewer.victim.silent_edge(); !silent.empty())
+    unsaved.silent = listener_.health_of(now, silent);
+  Recovery::on_save_answered(now, viewer, unsaved);
+  sender_.tell(now, viewer, unsaved);
 }
 
 }  // namespace convoy

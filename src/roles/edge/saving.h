@@ -17,8 +17,11 @@ class Saving {
     virtual void serve(Time now, Viewer& viewer) = 0;
     virtual void refuse(Time now, Viewer& viewer, wire::RefusalReason reason,
                         wire::Shortage short_of) = 0;
-    // A save that fails now says nothing of the store, as this edge's own load is in its way.
-    virtual bool backlogged(Time now) const = 0;
+    // A save that fails now says nothing of the store, as this edge's own load is in its way, or
+    // it has just been cut off.
+    virtual bool hindered(Time now) const = 0;
+    // As EdgeDirectory has it.
+    virtual wire::EdgeHealth health_of(Time now, const Address& edge) const = 0;
     // As Shedding has it.
     virtual bool overloaded(Time now) const = 0;
 
@@ -41,6 +44,7 @@ class Saving {
  private:
   void on_save_answered(Time now, LinkId link, std::uint64_t viewing,
                         const wire::EdgeMessage& answer);
+  void on_save_failed(Time now, Viewer& viewer, wire::Unsaved unsaved);
 
   PositionStore& store_;
   Sender& sender_;

@@ -109,8 +109,8 @@ void Shedding::shed(Time now) {
 
 // Until a handover is over, its frames would add to the link's backlog, behind which saves wait.
 bool Shedding::send_elsewhere(Time now, Viewer& viewer) {
-  if (!directory_.refuge(now, viewer.group->routed(), viewer.lecture.frames, viewer.acknowledged,
-                         0))
+  if (!directory_.refuge(now, viewer.group->routed(), viewer.lecture.frames,
+                         viewer.acknowledged.value_or(0), 0))
     return false;
   plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
   admission_.free_place(viewer);

@@ -83,7 +83,7 @@ struct Viewer {
     Intent intent = intent_of(play);
     Origin origin = origin_of(play);
     SharedStream* stream = nullptr;  // Opening for it. Null while the saved position is read.
-    std::optional<Frame> saved;      // What that read found.
+    std::optional<Frame> saved;      // What that read found, if the play replaces it.
     Demand demand = Demand::kNew;
     LectureInfo lecture;    // In the rendition asked for.
     bool covered = false;   // By a good pass: the viewer has been served up to its frame.
@@ -141,6 +141,8 @@ struct Viewer {
     void settle() { step_ = Step::kSettled; }
     // Told to recover on an edge that can save, and not admitted here since.
     bool sent_away() const { return sent_away_; }
+    // The edge whose silence is all that has made the viewer a victim, if any.
+    Address silent_edge() const { return step_ == Step::kSettled ? Address() : silent_edge_; }
     void on_admitted() { sent_away_ = superseded_ = false; }
 
    private:
@@ -154,6 +156,7 @@ struct Viewer {
     Time saving_since_;
     Frame stands_at_ = 0;
     std::uint64_t awaited_sequence_ = 0;
+    Address silent_edge_;
   };
 
   // What the viewer was last told, so that it is not told again.
@@ -253,7 +256,7 @@ struct Viewer {
   std::shared_ptr<PositionWriter> writer;  // Null until admitted.
   // Where the viewer may go back to. Until this viewing has an acknowledgement, only frame 0 is
   // sure to be no later than the student's last.
-  Frame acknowledged = 0;
+  std::optional<Frame> acknowledged;  // At first, the stored place from which it continued.
 
   State state() const {
     if (seat.stream_ != nullptr) return seat.waits_for_ ? State::kWaiter : State::kMember;

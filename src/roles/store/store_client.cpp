@@ -48,7 +48,8 @@ StoreClient::StoreClient(Network& network, std::vector<Address> seeds)
 
 void StoreClient::submit(Time now, Request request, Callback done) {
   Operation operation{.done = std::move(done), .is_read = !request.written};
-  if (++stats_.pending > kMaxPending || request.key.student.size() > kMaxStudentBytes) {
+  operation.unsent = ++stats_.pending > kMaxPending;
+  if (operation.unsent || request.key.student.size() > kMaxStudentBytes) {
     return failed_.push_back(std::move(operation));
   }
   operation.key = encode_key(request.key);
@@ -191,6 +192,7 @@ void StoreClient::choose_store(Time now) {
   if (!bound_) return;
   // Their keys, tickets and values were the other store's, and may mean somebody else in this one.
   while (!gathered_.empty()) end_gathering(now, gathered_.begin()->first);
+  for (Operation& operation : queued_) operation.unsent = true;
   std::ranges::move(std::exchange(queued_, {}), std::back_inserter(failed_));
 }
 
@@ -403,8 +405,12 @@ void StoreClient::finish(Time now, Operation& operation, bool quorum) {
   const Value& value = quorum ? operation.value : kAbsent;
   Result result{quorum, decode_value(value), operation.intact_since, decode_fact(value)};
   result.fact_seen = !quorum && operation.fact_seen;
-  if (!quorum && layout_.known() && !operation.key.empty())
-    result.held_up = reach_.held_up(now, layout_.route(slot_of(operation.key)).source);
+  if (operation.unsent) {
+    result.failure = Failure::kUnsent;
+  } else if (!quorum && layout_.known() && !operation.key.empty() &&
+             reach_.held_up(now, layout_.route(slot_of(operation.key)).source)) {
+    result.failure = Failure::kHeldUp;
+  }
   std::exchange(operation.done, nullptr)(now, result);
 }
 

@@ -30,18 +30,21 @@ void RecoveryChecker::waive_place() {
   if (pending_) pending_->place.reset();
 }
 
-void RecoveryChecker::on_no_quorum() {
-  if (awaits_socket()) pending_->outage.told_no_quorum = true;
+void RecoveryChecker::on_no_quorum(std::optional<Frame> acknowledged) {
+  if (awaits_socket() || (pending_ && !acknowledged)) pending_->outage.told_no_quorum = true;
 }
 
 void RecoveryChecker::on_rewound(Duration time, Frame frame, std::optional<Frame> acknowledged) {
   ++witness_.findings.rewinds;
   waive_place();
   on_new_source();
-  if (frame > acknowledged.value_or(0)) {
+  if (!acknowledged) {
+    witness_.violation(Promise::kResume, time,
+                       fmt::format("sent back to frame {}, with no acknowledged position", frame));
+  } else if (frame > *acknowledged) {
     witness_.violation(Promise::kResume, time,
                        fmt::format("sent back to frame {}, past the acknowledged position {}",
-                                   frame, acknowledged.value_or(0)));
+                                   frame, *acknowledged));
   }
   witness_.suspicion(Promise::kOrder, time, fmt::format("sent back to frame {}", frame),
                      (pending_ ? pending_->outage.where.time : time) - kRecoveryLimit, time,
@@ -52,8 +55,8 @@ void RecoveryChecker::on_received(Duration time, bool out_of_video,
                                   std::optional<Frame> acknowledged) {
   if (out_of_video) {
     pending_->awaits_screen = true;
-    // With no quorum, a viewer who has stalled must go back.
-    pending_->outage.told_no_quorum = false;
+    // With no quorum, a viewer who has stalled must go back, if they have a place to go to.
+    if (acknowledged) pending_->outage.told_no_quorum = false;
   } else {
     // A doubted edge that speaks again is judged on the screen, which has not stopped.
     go_on(time, pending_->only_doubted ? std::nullopt : pending_->place, acknowledged);

@@ -20,7 +20,7 @@ class RecoveryChecker {
   void on_new_source();
   // The viewer's old place no longer matters, or cannot be acknowledged.
   void waive_place();
-  void on_no_quorum();
+  void on_no_quorum(std::optional<Frame> acknowledged);
   void on_rewound(Duration time, Frame frame, std::optional<Frame> acknowledged);
   // Frames arrive again. A viewer who has run out of video goes on only when one is shown.
   void on_received(Duration time, bool out_of_video, std::optional<Frame> acknowledged);

@@ -17,6 +17,7 @@ void ResumeChecker::on_play(Duration time, bool continues) {
   ++viewing_;
   on_press();
   screen_.reset();
+  of_viewing_.reset();
   played_unsaved_ = {};
   may_continue_from_.reset();
   const bool none_acknowledged = !acknowledged(witness_.lecture);
@@ -122,6 +123,7 @@ void ResumeChecker::on_saved(Duration time, std::uint64_t sequence, Frame positi
   }
   found->acknowledged = true;
   const Save save = *found;
+  if (save.viewing == viewing_) of_viewing_ = position;
   witness_.findings.acknowledgement.add(time - save.sent);
   witness_.last_quorum = std::max(witness_.last_quorum, save.sent);
   const auto same_lecture = [&](const Save& other) { return other.lecture == save.lecture; };

@@ -34,6 +34,9 @@ class ResumeChecker {
   void finish(Duration time);
 
   std::optional<Frame> acknowledged(LectureId lecture) const;
+  // The present viewing's acknowledged position, which begins as the place that it continued from.
+  std::optional<Frame> of_viewing() const { return of_viewing_; }
+  void on_continued(Frame frame) { of_viewing_ = frame; }
   // Another device's place is first, so a recovery does not wait for this viewing's.
   bool superseded() const { return superseded_; }
 
@@ -65,6 +68,7 @@ class ResumeChecker {
   std::optional<Owed> owed_;
   std::optional<Duration> waits_since_;  // For the acknowledgement of any save.
   std::optional<Frame> screen_;
+  std::optional<Frame> of_viewing_;
   Duration frame_length_{};
   Duration played_unsaved_{};
   std::uint64_t last_sequence_ = 0;

@@ -142,7 +142,8 @@ void ViewerChecker::on_feed_lost(Time now, std::string_view cause) {
 }
 
 void ViewerChecker::on_rewound(Time now, Frame frame) {
-  recovery_.on_rewound(now - start_, frame, acknowledged(witness_.lecture));
+  if (paused_) witness_.violation(Promise::kOrder, now - start_, "sent back while not playing");
+  recovery_.on_rewound(now - start_, frame, resume_.of_viewing());
   resume_.on_rewound(frame);
   // The socket goes back too, unless the player still has those frames.
   rewound_to_ = frame;
@@ -179,7 +180,7 @@ void ViewerChecker::resume_feed(Duration time, Frame frame) {
   const bool unnoticed = recovery_.only_interrupted() && !screen_rate_.silent_for(time, kFreeze);
   const bool out_of_video = showing_ && screen_order_.next() == frame && !unnoticed;
   const bool revived = recovery_.only_doubted();
-  recovery_.on_received(time, out_of_video, acknowledged(witness_.lecture));
+  recovery_.on_received(time, out_of_video, resume_.of_viewing());
   if (!revived) return begin_recovered_run(time);
   backlog_until_ = time + kLastHop;
 }
@@ -208,7 +209,7 @@ void ViewerChecker::on_shown(Time now, Frame frame, std::string_view payload) {
   }
   if (recovery_.awaits_screen()) {
     if (resume_.superseded()) recovery_.waive_place();
-    recovery_.on_shown(time, frame, acknowledged(witness_.lecture));
+    recovery_.on_shown(time, frame, resume_.of_viewing());
     if (!backlog_until_) screen_rate_.on_recovery(time);
   }
   settled_ = Settled{frame + 1, speed_};
@@ -239,7 +240,7 @@ void ViewerChecker::on_saved(Time now, std::uint64_t sequence, Frame position) {
 
 void ViewerChecker::on_unsaved(Time now, std::uint64_t sequence, bool superseded) {
   if (superseded) return resume_.on_superseded(now - start_, sequence);
-  recovery_.on_no_quorum();
+  recovery_.on_no_quorum(resume_.of_viewing());
 }
 
 void ViewerChecker::finish(Time now) {

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+
+#include "base/core/types.h"
 
 namespace convoy::player {
 
@@ -9,6 +12,9 @@ namespace convoy::player {
 struct Device {
   std::uint64_t id = 0;  // The first viewing's, as an edge gave it.
   std::uint64_t last_sequence = 0;
+  // Its latest acknowledged position, which its next viewing of that lecture replaces.
+  LectureId lecture = 0;
+  std::optional<Frame> stored;
 };
 
 }  // namespace convoy::player

@@ -47,10 +47,9 @@ bool Request::take_as_decline(const Address& edge, const wire::Refused& refused,
   const bool has_room = refused.reason == wire::RefusalReason::kEdgeFull &&
                         refused.short_of == wire::Shortage::kNone &&
                         refused.cause == wire::Cause::kNone && !refused.everywhere;
-  if (!has_room || play_.reason != wire::PlayReason::kSeek ||
-      std::ranges::count(decliners_, edge) != 0) {
-    return false;
-  }
+  const bool may_admit_next = (has_room && play_.reason == wire::PlayReason::kSeek) ||
+                              refused.reason == wire::RefusalReason::kNoQuorum;
+  if (!may_admit_next || std::ranges::count(decliners_, edge) != 0) return false;
   decliners_.push_back(edge);
   std::erase(fallbacks_, edge);
   auto turn = edges_.begin() + static_cast<std::ptrdiff_t>(next_edge_);

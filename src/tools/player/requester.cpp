@@ -104,10 +104,12 @@ std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
     if (refuser && request_->is_on_route(refuser->address())) kept_.keep(std::move(refuser));
     if (!refused.also_try.empty()) request_->also_try(now, refused.also_try, chooser_);
   }
-  if (declined) return std::nullopt;
+  // The replicas may only have paused, so the read has all the time that the action has.
+  const bool unread = refused.reason == wire::RefusalReason::kNoQuorum;
+  if (declined && !unread) return std::nullopt;
   // An edge whose clock is slow does not find a lecture that has just been released.
   const bool others_may_admit =
-      refused.reason == wire::RefusalReason::kNotFound ||
+      unread || refused.reason == wire::RefusalReason::kNotFound ||
       (refused.reason == wire::RefusalReason::kEdgeFull && !refused.everywhere);
   if (!others_may_admit && !must_wait) return fail({refused.reason, refused.retry, refused.cause});
   request_->on_edge_full(now, refused);

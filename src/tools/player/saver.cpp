@@ -21,14 +21,22 @@ Frame Saver::secured() const {
 }
 
 void Saver::press(Time now) {
-  superseded_ = erased_ = false;
-  claiming_ = true;
+  superseded_ = erased_ = resting_ = false;
+  claiming_ = playing_ = true;
   pressed_at_ = now;
   pressed_after_ = context_.device.last_sequence;
 }
 
+void Saver::continue_from(Frame stored) { acknowledged_ = stored; }
+
+void Saver::on_stall(bool silence) {
+  refused_in_stall_ = false;
+  if (silence) stalled_after_ = context_.device.last_sequence;
+}
+
 void Saver::want(Time now, Frame position) {
-  if (erased_) return;
+  if (erased_ || rests_at(position)) return;
+  resting_ = !playing_;
   wanted_ = position;
   wanted_at_ = now;
   send_at_ = now;
@@ -44,7 +52,8 @@ wire::Save Saver::take(Time now) {
   limit_.count(now);
   send_at_ = now + promise::kRecovery;
   const Frame position = wanted_.value_or(0);
-  if (std::exchange(ticketed_, 0) != awaited_sequence_ || awaited_sequence_ <= pressed_after_) {
+  if (std::exchange(ticketed_, 0) != awaited_sequence_ ||
+      awaited_sequence_ <= std::max(pressed_after_, stalled_after_)) {
     awaited_sequence_ = ++context_.device.last_sequence;
     on_their_way_.emplace_back(awaited_sequence_, position);
     context_.events.on_save_sent(now, awaited_sequence_, position);
@@ -92,6 +101,7 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
   }
   context_.events.on_unsaved(now, unsaved.sequence, superseded);
   lacks_quorum_ = !superseded;
+  refused_in_stall_ |= lacks_quorum_ && unsaved.sequence > stalled_after_;
   if (superseded) {
     superseded_ = true;
     behind_ = unsaved.kept;

@@ -11,6 +11,7 @@ class Saver {
  public:
   explicit Saver(Context& context) : context_(context) {}
 
+  // At first, the stored place from which the viewing continued.
   std::optional<Frame> acknowledged() const { return acknowledged_; }
   // The least that can end up acknowledged, as a save of an earlier frame may be on its way.
   Frame secured() const;
@@ -18,6 +19,10 @@ class Saver {
   bool superseded() const { return superseded_; }
   // As the latest answer said.
   bool lacks_quorum() const { return lacks_quorum_; }
+  // And that answer is no older than the latest stall.
+  bool cannot_save() const { return lacks_quorum_ && refused_in_stall_; }
+  // The viewing has not played since that place was acknowledged. Another may have replaced it.
+  bool rests_at(Frame position) const { return resting_ && !wanted_ && acknowledged_ == position; }
   // The position that is still to be acknowledged, if any.
   std::optional<Frame> unsettled() const { return wanted_; }
   Time periodic_due() const;
@@ -26,9 +31,12 @@ class Saver {
 
   // The student has asked this device to play, which entitles it to the first place.
   void press(Time now);
-  void release() { claiming_ = false; }
+  void release() { claiming_ = playing_ = false; }
   // The viewing replaces a stored place at the frame where it began.
   void begin_at(Frame frame) { from_ = frame; }
+  void continue_from(Frame stored);
+  // Answers that were held up in a `silence` are as old as those from before it.
+  void on_stall(bool silence);
   void want(Time now, Frame position);
   // Brings the next periodic save forward by a random time. A failure makes all its victims save
   // at once, and they would otherwise stay in step for good.
@@ -63,6 +71,10 @@ class Saver {
   bool superseded_ = false;
   bool erased_ = false;  // Nothing is saved until the next press.
   bool lacks_quorum_ = false;
+  bool refused_in_stall_ = false;
+  std::uint64_t stalled_after_ = 0;  // The last sequence that was sent before the latest silence.
+  bool playing_ = false;
+  bool resting_ = false;  // The latest position was wanted in the present pause.
   RateLimit limit_{20, timing::kSaveGap};
   Backoff backoff_;
 };

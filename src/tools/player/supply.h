@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/core/network.h"
+#include "protocol/wire/viewer_messages.h"
 
 namespace convoy::player {
 
@@ -22,6 +23,8 @@ class Supply {
   bool victim() const { return interrupted() || lost(); }
   // An edge has said that the latest stall is no failure.
   bool explained() const { return explained_until_.has_value(); }
+  // The edge whose silence is the only sign of a failure, if any.
+  const Address& silent() const { return silent_; }
 
   void reset() { state_ = kSteady; }
   void begin_patience() { state_ = kPatient; }
@@ -30,10 +33,12 @@ class Supply {
   }
   void interrupt() {
     suspect({});
+    silent_.clear();
     state_ = patient() ? kPatientVictim : kInterrupted;
   }
   // `edge` may yet explain it, and is empty if a failure is certain.
-  void lose(const Address& edge) {
+  void lose(const Address& edge, bool by_silence) {
+    if (edge.empty() || !interrupted()) silent_ = by_silence ? edge : Address();
     if (edge.empty() || (!interrupted() && edge != witness_)) suspect(edge);
     state_ = kLost;
   }
@@ -43,10 +48,21 @@ class Supply {
     witness_ = edge;
     explained_until_ = std::max(explained_until_.value_or(until), until);
   }
-  void on_shown(Time now) {
-    if (!interrupted() && explained_until_ < now) explained_until_.reset();
+  // What has been found out about a silent edge outweighs what it said before.
+  void judge(const Address& edge, wire::EdgeHealth health, Time now) {
+    if (silent_.empty() || edge != silent_) return;
+    if (health == wire::EdgeHealth::kSound) explain(edge, now);
+    if (health == wire::EdgeHealth::kFailed) suspect(edge);
   }
-  void go_back() { state_ = interrupted() ? kLost : kGoneBack; }
+  void on_shown(Time now) {
+    if (interrupted()) return;
+    silent_.clear();
+    if (explained_until_ < now) explained_until_.reset();
+  }
+  void go_back() {
+    silent_.clear();
+    state_ = interrupted() ? kLost : kGoneBack;
+  }
   // An edge feeds the viewing again.
   void regain() {
     if (lost()) state_ = interrupted() ? kInterrupted : kSteady;
@@ -72,6 +88,7 @@ class Supply {
   State state_ = kSteady;
   std::optional<Time> explained_until_;
   Address witness_;  // The edge that has explained the stall, or alone can.
+  Address silent_;
 };
 
 }  // namespace convoy::player

@@ -20,6 +20,8 @@ Viewing::Viewing(Context& context, Time now, LectureId lecture, std::optional<Fr
       buffer_(context.settings),
       saver_(context) {
   saver_.press(now);
+  const Device& device = context.device;
+  if (frame && device.stored && device.lecture == lecture) saver_.continue_from(*device.stored);
   log_.on_action(now);
   ask_jump(now, {frame});
 }
@@ -263,6 +265,8 @@ void Viewing::close(Time now, std::optional<Frame> position) {
   last_save_by_ = now + timing::kLastSave;
   connect_at_ = Time::min();
   saver_.release();
+  context_.device.lecture = lecture_;
+  context_.device.stored = saver_.acknowledged();
   if (position) save(now, *position);
 }
 
@@ -305,6 +309,8 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   if (id_ == 0) {
     id_ = context_.device.id = admitted.viewing;
     saver_.begin_at(admitted.frame);
+    if (!play.frame && admitted.frame > 0) saver_.continue_from(admitted.frame);
+    if (const auto stored = saver_.acknowledged()) context_.events.on_continued(now, *stored);
   }
   if (!play.feed) {
     // Losing this link loses no frames, so nothing else would slow the next attempt.
@@ -404,9 +410,10 @@ void Viewing::on_frames(Time now, const wire::Frames& frames) {
       std::exchange(frames_at_, now) < now - timing::kEdgeBeat - timing::kSilence;
   const bool held = supply_.interrupted() && frames.first + frames.payloads.size() <= held_until_;
   const bool after_failure = supply_.interrupted() && !held;
+  if (after_silence && !supply_.interrupted()) saver_.on_stall(/*silence=*/true);
   supply_.on_frames(held);
   if ((after_failure || after_silence) && stalled_unsaved()) {
-    if (saver_.lacks_quorum()) return go_back_alone(now);
+    if (go_back_if_unsaved(now)) return;
     run_ = Run::kGated;
     screen_.hold();
     // The place that an interruption has named lies beyond the held frames, and must stand.
@@ -456,13 +463,14 @@ void Viewing::on_lost(Time now, const Feed::Loss& loss) {
       paused() ||
       screen_.position() + frames_in(kLeastVideoWithNoStream + timing::kStandingReach, speed_) <
           buffer_.end();
+  if (!supply_.interrupted()) saver_.on_stall(/*silence=*/true);
   if (let_go && !supply_.interrupted()) supply_.explain(edge, now);
   if (supply_.patient() && can_wait) {
     supply_.reset();
     context_.events.on_feed_halted(now);
     if (screen_.running()) save(now, screen_.position());
   } else {
-    supply_.lose(edge);
+    supply_.lose(edge, loss.by_silence());
   }
   back_off(now, retry);
 }
@@ -479,9 +487,10 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     saver_.on_saved(now, *saved);
   } else if (const auto* unsaved = std::get_if<wire::Unsaved>(&message)) {
     saver_.on_unsaved(now, *unsaved);
+    supply_.judge(supply_.silent(), unsaved->silent, now);
     // A recovery that is still to be admitted would wait as long again for the same answer.
     const bool waits = gated() || (supply_.lost() && !jump_ && stalled_unsaved());
-    if (waits && saver_.lacks_quorum() && !supply_.explained()) go_back_alone(now);
+    if (waits) go_back_if_unsaved(now);
   } else if (const auto* ticket = std::get_if<wire::Ticket>(&message)) {
     saver_.on_ticket(now, *ticket);
   } else if (std::holds_alternative<wire::AskAgain>(message)) {
@@ -498,6 +507,9 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
       feed_.halt(now);
       return start_again(now, backoff_.after_failure(now, {}, context_.random));
     }
+    // It has nothing to save, and its companions must not wait for it.
+    if (saver_.rests_at(screen_.position())) return leave_stream(now);
+    if (!supply_.interrupted()) saver_.on_stall(/*silence=*/false);
     supply_.interrupt();
     interrupted_at_ = held_until_ = missing;
     save(now, standing_place());
@@ -514,21 +526,40 @@ void Viewing::start_again(Time now, Time when) {
   context_.events.on_refused(now, kUnreachable, when - now);
 }
 
+std::optional<Frame> Viewing::way_back() const {
+  const bool stays = mode_ != Mode::kPlaying || saver_.superseded() || supply_.explained();
+  return stays ? std::nullopt : saver_.acknowledged();
+}
+
 void Viewing::on_rewound(Time now, Frame frame) {
-  if (supply_.explained()) {
+  if (mode_ != Mode::kPlaying) return leave_stream(now);
+  const std::optional<Frame> back = way_back();
+  if (!back) {
     // The edge takes any recovery for a victim's. The next one brings no save, and goes on.
     feed_.abandon_frames(now);
     return supply_.go_back();
   }
   // The edge may not know of an acknowledgement that came from another.
-  frame <= saver_.acknowledged().value_or(0) ? rewind(now, frame) : go_back_alone(now);
+  frame <= *back ? rewind(now, frame) : go_back_alone(now, *back);
 }
 
-void Viewing::go_back_alone(Time now) {
+bool Viewing::go_back_if_unsaved(Time now) {
+  const std::optional<Frame> back = way_back();
+  if (!saver_.cannot_save() || !back || *back >= screen_.position()) return false;
+  go_back_alone(now, *back);
+  return true;
+}
+
+void Viewing::leave_stream(Time now) {
+  jump_ ? feed_.abandon_frames(now) : halt(now);
+  supply_.reset();
+}
+
+void Viewing::go_back_alone(Time now, Frame frame) {
   // A seek that is on its way must still get its answer.
   jump_ ? feed_.abandon_frames(now) : halt(now);
   supply_.go_back();
-  rewind(now, saver_.acknowledged().value_or(0));
+  rewind(now, frame);
 }
 
 void Viewing::rewind(Time now, Frame frame) {
@@ -629,9 +660,11 @@ void Viewing::recover(Time now) {
   play.waited = log_.waited(now);
   save(now, standing_place());
   saver_.fall_out_of_step();
+  play.silent = supply_.silent();
+  // The answer says whether a silent edge has failed.
+  const bool saves = play.silent.empty() ? !goes_on_unsaved() : !saver_.superseded();
   // A place that is acknowledged already must not wait for a store that may have no quorum.
-  if (!goes_on_unsaved() && saver_.unsettled() &&
-      saver_.unsettled() != saver_.acknowledged().value_or(0)) {
+  if (saves && saver_.unsettled() && saver_.unsettled() != saver_.acknowledged().value_or(0)) {
     play.save = saver_.take(now);
   }
   feed_.ask(now, play, buffer_.end(), /*urgent=*/false);

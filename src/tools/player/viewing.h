@@ -57,6 +57,9 @@ class Viewing : private Feed::Listener {
   void on_overloaded(Time now, const Address& edge) override {
     supply_.explain(edge, now + timing::kQuietSpell);
   }
+  void on_health(Time now, const Address& edge, wire::EdgeHealth health) override {
+    supply_.judge(edge, health, now);
+  }
   bool on_revived(Time now) override;
   void on_notice(Time now, const wire::EdgeMessage& message) override;
   void on_link_changed(Time now) override { saver_.on_link_changed(now); }
@@ -79,8 +82,11 @@ class Viewing : private Feed::Listener {
   Frame standing_place() const { return stall_ahead().value_or(screen_.position()); }
   // It has no position to keep, or could keep one only by going back although nothing has failed.
   bool goes_on_unsaved() const {
-    return saver_.superseded() || (saver_.lacks_quorum() && supply_.explained());
+    return saver_.superseded() || (saver_.lacks_quorum() && supply_.explained()) ||
+           (saver_.cannot_save() && !saver_.acknowledged());
   }
+  // Where a stalled screen goes if its place cannot be saved. Nothing else sends a viewer back.
+  std::optional<Frame> way_back() const;
   bool stalled_unsaved() const;
   BufferState buffer_state(Frame screen, SpeedPercent speed) const;
 
@@ -105,7 +111,9 @@ class Viewing : private Feed::Listener {
   void run_screen(Time now);
   void start_again(Time now, Time when);
   void on_rewound(Time now, Frame frame);
-  void go_back_alone(Time now);
+  void go_back_alone(Time now, Frame frame);
+  bool go_back_if_unsaved(Time now);
+  void leave_stream(Time now);
   void rewind(Time now, Frame frame);
   void save(Time now, Frame position);
   void send_save(Time now);

@@ -22,10 +22,14 @@ class EdgeThatAsks : public Actor {
   void lose_store() { lost_store_at_ = host.now(); }
   void regain_store() { lost_store_at_ = kNever; }
   bool others_can_save() const { return witnesses.others_can_save(host.now()); }
-  Time poll(Time now) override { return witnesses.poll(now); }
+  Time poll(Time now) override { return witnesses.poll(now, director_heard); }
+  wire::EdgeHealth health_of(const Address& edge) const {
+    return witnesses.health_of(host.now(), edge);
+  }
 
   Host& host;
   Witnesses witnesses;
+  Time director_heard = kNever;
 
  private:
   Time lost_store_at_ = kNever;
@@ -37,7 +41,7 @@ class Witnessing : public ::testing::Test {
   void start(std::string_view zones) {
     for (const char zone : zones) {
       const NodeName name = std::to_string(edges.size());
-      map.nodes[name] = {.name = name, .admin_address = name, .zone = {zone}};
+      map.nodes[name] = {.name = name, .address = name, .admin_address = name, .zone = {zone}};
       edges.emplace_back(world, map.nodes[name], map);
     }
     world.run_for(1s);
@@ -104,6 +108,36 @@ TEST_F(Witnessing, SeversNoEdgeOfASingleZone) {
   world.isolate("0");
   stop_store();
   expect_an_outage_at(edges[0]);
+}
+
+TEST_F(Witnessing, UnlessItHearsNoDirectorEither) {
+  start("aaa");
+  world.isolate("0");
+  edges[0].lose_store();
+  edges[0].director_heard = edges[0].host.now();
+  world.run_for(1s);
+  EXPECT_TRUE(edges[0].others_can_save());
+  world.run_for(700ms);
+  EXPECT_TRUE(edges[0].witnesses.severed());
+}
+
+TEST_F(Witnessing, FindsOutWhetherASilentEdgeHasFailed) {
+  using enum wire::EdgeHealth;
+  start(std::string(30, 'a'));
+  stop_store();
+  world.run_for(5s);
+  world.isolate("1");
+  edges[2].host.freeze();
+  for (const char* edge : {"1", "2", "3"}) edges[0].health_of(edge);
+  world.run_for(1s);
+  EXPECT_EQ(edges[0].health_of("1"), kFailed);
+  EXPECT_EQ(edges[0].health_of("2"), kFailed);
+  EXPECT_EQ(edges[0].health_of("3"), kSound);
+  edges[2].host.wake();
+  world.run_for(1s);
+  EXPECT_EQ(edges[0].health_of("2"), kUnknown);
+  EXPECT_EQ(edges[1].health_of({}), kUnknown);
+  EXPECT_EQ(edges[0].health_of({}), kSound);
 }
 
 TEST_F(Witnessing, BlamesACutThatHasJustEndedForTheSavesThatFailThen) {

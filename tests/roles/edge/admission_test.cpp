@@ -784,7 +784,7 @@ TEST_F(Admitting, AnEdgeThatHasHeardNoDirectorTimesPassesByTheServersClock) {
 TEST_F(Admitting, ARewoundViewerHoldsAPassForTheirNewPlace) {
   start();
   store.quorum = false;
-  const Client& client = play(5000, "ann");
+  const Client& client = connect({.lecture = 7, .frame = 5000, .acknowledged = 0}, "ann");
   world.run_for(1s);
   server_of(client).kill();
   while (client.told<wire::Rewound>().empty()) world.run_for(1ms);

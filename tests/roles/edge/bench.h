@@ -33,7 +33,7 @@ class FakeStore : public PositionStore {
 
   void submit(Time now, Request request, Callback done) override {
     urgency = request.urgency;
-    answer(request.key, request.written, request.read_by.value_or(now + kWriteDeadline) - now,
+    answer(request.key, request.written, request.read_by.value_or(now + gives_up_after) - now,
            std::move(done));
   }
   void hurry() override { ++hurries; }
@@ -50,6 +50,7 @@ class FakeStore : public PositionStore {
   int hurries = 0;
   bool quorum = true;
   Duration latency = 5ms;
+  Duration gives_up_after = kWriteDeadline;
   // A write of this position times out, and takes effect only at `deliver_stray_write`.
   std::optional<Frame> stray_position;
 

@@ -272,6 +272,21 @@ TEST_F(Failure, WithNoQuorumStalledCompanionsGoBackTogether) {
   EXPECT_EQ(streams_served(), 1U);
 }
 
+TEST_F(Failure, AnEdgeThatHasJustBeenCutOffDoesNotBlameTheStore) {
+  start();
+  connect({.lecture = 7, .frame = 0, .feed = false});
+  for (const auto& [name, server] : servers) world.cut(name, "*");
+  world.run_for(3s);
+  for (const auto& [name, server] : servers) world.heal(name, "*");
+  world.run_for(300ms);
+  store.quorum = false;
+  store.gives_up_after = promise::kLongestAnswer;
+  const Client& client = recover(5000, 42);
+  world.run_for(500ms);
+  EXPECT_EQ(client.told<wire::Ticket>().size(), 1U);
+  EXPECT_TRUE(client.told<wire::Rewound>().empty());
+}
+
 // The window that began with frame 4750 is full after twelve more frames, whichever they are.
 TEST_F(Failure, ARewindKeepsTheBrakeThatARecoveryBrought) {
   start();

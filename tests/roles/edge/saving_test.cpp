@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "roles/edge/bench.h"
+#include "roles/edge/position_writer.h"
 
 namespace convoy::testing {
 namespace {
@@ -54,6 +55,11 @@ class Saving : public EdgeBench {
         wire::Save{++client.sequence, position, {}, epoch.value_or(epochs_[&client]), claim});
     world.run_for(PositionStore::kWriteDeadline + 100ms);
     EXPECT_EQ(answers(client), before + 1);
+    const auto tickets = client.told<wire::Ticket>();
+    if (!claim && !tickets.empty() && tickets.back().sequence == client.sequence) {
+      client.send(wire::Save{client.sequence, position, {}, epoch.value_or(epochs_[&client])});
+      world.run_for(PositionStore::kWriteDeadline + 100ms);
+    }
     if (!client.told<wire::Saved>().empty())
       epochs_[&client] = client.told<wire::Saved>().back().epoch;
   }
@@ -252,6 +258,48 @@ TEST_F(Saving, ADeviceWhosePlaceWasContinuedFromGetsAnotherIfItPlaysOn) {
   save(laptop, 700);
   expect_superseded_by(laptop, 125);
   EXPECT_THAT(places(), ElementsAre(125, 700));
+}
+
+TEST_F(Saving, ALateSaveBringsBackNoPlaceThatWasReplaced) {
+  for (const bool claims : {false, true}) {
+    Client& old = watch_and_save(100);
+    const wire::Save late{++old.sequence, 110, {}, old.told<wire::Saved>().back().epoch, claims};
+    save(reconnect(old), 200);
+    reload(std::nullopt, 0);
+    old.send(late);
+    old.send(late);
+    world.run_for(2s);
+    EXPECT_THAT(places(), ElementsAre(225));
+    store.records.clear();
+  }
+}
+
+TEST_F(Saving, APlaceBeyondATrimIsNotReplacedByPlayingFromTheStart) {
+  watch_and_save(5000).save(kSyntheticFrames + 500);
+  world.run_for(100ms);
+  reload(std::nullopt, 0);
+  EXPECT_THAT(places(), ElementsAre(25, kSyntheticFrames + 500));
+}
+
+TEST_F(Saving, AnOfferStandsWhileASecondClaimIsOnItsWay) {
+  watch_and_save(900);
+  Client& client = watch(100);
+  save(client, 100, 0, /*claim=*/true);
+  save(client, 110, 0, /*claim=*/true);
+  save(client, 120, client.told<wire::Ticket>().at(0).epoch, /*claim=*/true);
+  EXPECT_EQ(continues_at(), 120U);
+}
+
+TEST_F(Saving, APauseOvertakesThePlaceThatItsPlayerKnewOfAndNoLaterOne) {
+  Client& laptop = watch_and_save(900);
+  const auto first = [&] { return places_for_players(store.records.at(kAna).value()).at(0); };
+  const wire::KeptPlace outdated = first();
+  save(laptop, 1000);
+  Client& phone = start_in_an_outage(5000);
+  send(phone, {.position = 5100, .follows = outdated});
+  EXPECT_THAT(places(), ElementsAre(1000, 5100));
+  send(phone, {.position = 5100, .follows = first()});
+  EXPECT_THAT(places(), ElementsAre(5100, 1000));
 }
 
 TEST_F(Saving, WatchingAgainReplacesTheFinishedPlace) {

@@ -34,7 +34,12 @@ class ScriptedEdge : public ViewerLinkHandler {
   void refuse(wire::RefusalReason reason, Duration retry = 1s) {
     say(wire::Refused{plays.back().request, reason, retry});
   }
-  void acknowledge() { say(wire::Saved{saves.back().sequence, saves.back().position, 1}); }
+  void acknowledge() { answer(saves.back()); }
+  void answer(const wire::Save& save) {
+    if (!outage) return say(wire::Saved{save.sequence, save.position, 1});
+    outage->sequence = save.sequence;
+    say(*outage);
+  }
   void send_frames(int count, Duration period = 40ms, std::optional<wire::Stamp> stamp = {}) {
     wire::Frames frames{
         .shared = shared, .stream = 5, .first = next, .period = period, .stamp = stamp};
@@ -85,6 +90,7 @@ class ScriptedEdge : public ViewerLinkHandler {
   Frame saved_position = 0;
   bool shared = false;
   bool acknowledges = true;
+  std::optional<wire::Unsaved> outage;  // Its answer while it lacks a quorum.
   std::vector<wire::Play> plays;
   std::vector<wire::Halt> halts;
   std::vector<wire::Save> saves;

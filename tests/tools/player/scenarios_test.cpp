@@ -55,6 +55,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
       return;
     }
     if (word == "play") return player->play(now(), 7, take<Frame>(line));
+    if (word == "continue") return player->play(now(), 7, std::nullopt);
     if (word == "seek") return player->seek(now(), take<Frame>(line));
     if (word == "speed") return player->set_speed(now(), take<SpeedPercent>(line));
     if (word == "pause") return player->pause(now());
@@ -128,6 +129,27 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
       edge.shared = true;
     } else if (verb == "deafens") {
       edge.acknowledges = false;
+    } else {
+      direct_store(edge, verb, line);
+    }
+  }
+
+  void direct_store(ScriptedEdge& edge, const std::string& verb, std::istream& line) {
+    if (verb == "stores") {
+      edge.saved_position = take<Frame>(line);
+    } else if (verb == "lacks-quorum") {
+      nlohmann::json answer{{"type", "unsaved"}, {"sequence", 1}, {"reason", "no_quorum"}};
+      if (!line.eof()) answer.update(nlohmann::json::parse(line));
+      edge.outage = std::get<wire::Unsaved>(wire::decode_edge_message(answer.dump()).value());
+    } else if (verb == "has-quorum") {
+      edge.outage.reset();
+      edge.acknowledges = true;
+    } else if (verb == "rewinds") {
+      edge.say(wire::Rewound{edge.next = take<Frame>(line)});
+    } else if (verb == "answers") {
+      edge.answer(edge.plays.back().save.value());
+    } else if (verb == "heard-saves") {
+      EXPECT_EQ(edge.saves.size(), take<std::size_t>(line));
     } else {
       expect(edge, verb, line);
     }

@@ -3,6 +3,7 @@ import type { Environment } from "./environment.js";
 import type { Link, LinkEvents } from "./link.js";
 import {
   type Cause,
+  type EdgeHealth,
   type EdgeMessage,
   type Frames,
   type Message,
@@ -25,6 +26,7 @@ export interface Loss {
   edge?: string;
   /** By an edge that is sound. */
   letGo?: boolean;
+  bySilence?: boolean;
   retry?: number;
 }
 
@@ -43,6 +45,7 @@ export interface FeedListener {
   /** The frames have stopped, and will not go on without a request. */
   onLost(loss: Loss): void;
   onOverloaded(edge: string): void;
+  onHealth(edge: string, health: EdgeHealth | undefined): void;
   /** The edge was only slow. The frames go on where they stopped, and no request is needed. */
   onRevived(): void;
   onNotice(notice: Notice): void;
@@ -174,7 +177,7 @@ export class Feed implements LinkEvents {
     if (splice.oldLink) {
       if (splice.oldLink.silence.exceeds(splice.oldLink.overdueAfter)) this.onClose(splice.oldLink);
     } else if (link && watch.isLost(link)) {
-      this.loseLink({ edge: link.edge });
+      this.loseLink({ edge: link.edge, bySilence: true });
     } else if (link && this.owed && watch.isOverdue(link)) {
       this.doubtEdge(link);
     } else if (link && watch.takeStandbyTurn(link, this.flowing, this.listener.wouldStall)) {
@@ -225,7 +228,7 @@ export class Feed implements LinkEvents {
     if (link === this.link && this.watch.doubted) {
       // It was frozen, and has only woken to say so.
       if (message.type === "detached" || message.type === "interrupted")
-        return this.loseLink({ edge: link.edge });
+        return this.loseLink({ edge: link.edge, bySilence: true });
       this.endDoubt(link);
     }
     switch (message.type) {
@@ -237,6 +240,7 @@ export class Feed implements LinkEvents {
       case "unsaved":
       case "ticket":
         this.watch.onSaveAnswered(message.sequence);
+        if (message.type === "unsaved") this.listener.onHealth(link.edge, message.edge);
         // An edge that the viewer has left, or that has sent its viewers away, may be the only one
         // that cannot reach the store.
         if (link !== this.link || link === this.stalledLink) {
@@ -411,7 +415,7 @@ export class Feed implements LinkEvents {
     // An edge that has restarted answers with a reset.
     link.send({ type: "beat" });
     this.listener.onLinkChanged();
-    this.loseFrames(this.flowing ? "suspended" : this.flow, { edge: link.edge });
+    this.loseFrames(this.flowing ? "suspended" : this.flow, { edge: link.edge, bySilence: true });
   }
 
   private endDoubt(link: Link): void {

@@ -47,13 +47,21 @@ export class Place {
     return this.run === "gated";
   }
 
-  /** It could be kept only by going back, although nothing has failed. */
+  /** It has no position to keep, or could keep one only by going back although nothing has failed. */
   get waived(): boolean {
-    return this.saver.lacksQuorum && this.supply.explained;
+    const { superseded, lacksQuorum, cannotSave, stored } = this.saver;
+    return (
+      superseded || (lacksQuorum && this.supply.explained) || (cannotSave && stored === undefined)
+    );
+  }
+
+  /** Where a stalled screen goes if its place cannot be saved. Nothing else sends a viewer back. */
+  get wayBack(): number | undefined {
+    return this.saver.superseded || this.supply.explained ? undefined : this.saver.stored;
   }
 
   get settled(): boolean {
-    return this.saver.superseded || this.waived || this.saver.secured >= this.playhead.position;
+    return this.waived || this.saver.secured >= this.playhead.position;
   }
 
   get awaitsDecoder(): boolean {

@@ -45,6 +45,8 @@ export interface Save {
   /** It is not to be gathered with routine saves. */
   awaited?: boolean;
   seen?: Seen;
+  /** The first place, as the page knew it while it still played. */
+  follows?: KeptPlace;
 }
 
 export interface Play {
@@ -70,6 +72,8 @@ export interface Play {
   due_in_ms?: number;
   pass?: string;
   waited_ms?: number;
+  /** In a recovery: the edge whose silence is the only sign of a failure. */
+  silent?: string;
 }
 
 /** Each of these frames arrived as if it had left at its stamp and taken the quickest path. */
@@ -107,6 +111,9 @@ export interface Route {
   /** Of many more stretches than `bands` could name. Where the two differ, these stand. */
   owners?: { prefix: string; suffix: string; names: string; steps: number[] };
 }
+
+/** What an edge has found out about the last few seconds of an edge, which may be itself. */
+export type EdgeHealth = "sound" | "failed";
 
 export type RefusalReason =
   | "edge_full"
@@ -161,6 +168,9 @@ export type EdgeMessage =
       reason: "no_quorum" | "superseded";
       /** It is stored below another viewing's place. If not, `superseded` means erased. */
       kept?: boolean;
+      /** With `no_quorum`: of this edge, and of the one that a recovery has named as silent. */
+      edge?: EdgeHealth;
+      silent?: EdgeHealth;
       epoch?: number;
       places?: KeptPlace[];
     }

@@ -170,7 +170,8 @@ export class Request {
   takeAsDecline(edge: string, refused: Message<"refused">, present?: Link): boolean {
     const hasRoom =
       refused.reason === "edge_full" && !refused.short_of && !refused.cause && !refused.everywhere;
-    if (!hasRoom || this.play.reason !== "seek" || this.decliners.has(edge)) return false;
+    const mayAdmitNext = (hasRoom && this.play.reason === "seek") || refused.reason === "no_quorum";
+    if (!mayAdmitNext || this.decliners.has(edge)) return false;
     this.decliners.add(edge);
     this.fallbacks = this.fallbacks.filter((each) => each !== edge);
     this.edges.splice(present && this.edges[0] === present.edge ? 1 : 0, 0, edge);

@@ -187,10 +187,14 @@ export class Requester {
     if (!this.asking || !this.request.isOnRoute(link.edge)) this.request.giveUpOn(link);
     else if (this.request.release(link)) this.kept.keep(link);
     if (this.asking && refused.also_try) this.request.alsoTry(refused.also_try, this.routes);
-    if (this.request.takeAsDecline(link.edge, refused, trusted)) return undefined;
+    // The replicas may only have paused, so the read has all the time that the action has.
+    const unread = refused.reason === "no_quorum";
+    if (this.request.takeAsDecline(link.edge, refused, trusted) && !unread) return undefined;
     // An edge whose clock is slow does not find a lecture that has just been released.
     const othersMayAdmit =
-      refused.reason === "not_found" || (refused.reason === "edge_full" && !refused.everywhere);
+      unread ||
+      refused.reason === "not_found" ||
+      (refused.reason === "edge_full" && !refused.everywhere);
     if (!othersMayAdmit && !mustWait) return this.fail(refused);
     this.request.onEdgeFull(refused, this.routes.handshake);
     return undefined;

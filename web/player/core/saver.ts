@@ -10,12 +10,16 @@ export interface Device {
   lastSequence: number;
   /** The kept place from which it continues, until its own is stored. */
   from?: number;
+  /** Its acknowledged position, which begins as the stored place from which it continued. */
+  stored?: number;
 }
 
 export interface SaverOptions {
   device: Device;
   client?: number;
   playing: () => boolean;
+  /** The latest of the other viewings' places, as far as the page knows. */
+  firstPlace?: () => KeptPlace | undefined;
   /** An edge has named the other viewings' places. */
   onPlaces?: (places: KeptPlace[], ownIsFirst: boolean) => void;
 }
@@ -47,6 +51,12 @@ export class Saver {
   private pressedAfter = 0;
   /** Present until a save from after that press is answered. */
   private pressedAt?: number;
+  private follows?: KeptPlace;
+  /** The latest position was wanted in the present pause. */
+  private resting = false;
+  private refusedInStall = false;
+  /** The last sequence sent before the latest silence. */
+  private stalledAfter = 0;
 
   constructor(
     private readonly environment: Environment,
@@ -57,7 +67,16 @@ export class Saver {
 
   /** The least that can end up acknowledged: a save of an earlier frame may be on its way. */
   get secured(): number {
-    return Math.min(this.acknowledged ?? 0, ...this.onTheirWay.keys());
+    return Math.min(this.stored ?? 0, ...this.onTheirWay.keys());
+  }
+
+  get stored(): number | undefined {
+    return this.options.device.stored;
+  }
+
+  /** The store lacks a quorum, by an answer that is no older than the latest stall. */
+  get cannotSave(): boolean {
+    return this.lacksQuorum && this.refusedInStall;
   }
 
   get periodicDue(): boolean {
@@ -74,13 +93,31 @@ export class Saver {
 
   /** The student has pressed Play, which makes this place the latest. A seek does not. */
   press(): void {
-    this.superseded = this.erased = false;
+    this.superseded = this.erased = this.resting = false;
     this.pressedAfter = this.options.device.lastSequence;
     this.pressedAt = this.environment.now();
   }
 
+  /** The viewing has not played since that place was acknowledged. Another may have replaced it. */
+  restsAt(position: number): boolean {
+    return this.resting && this.unsettled === undefined && this.acknowledged === position;
+  }
+
+  /** The student wants that place kept, even if another viewing has replaced it. */
+  endRest(): void {
+    this.resting = false;
+  }
+
+  /** Answers that were held up in a `silence` are as old as those from before it. */
+  onStall(silence: boolean): void {
+    this.refusedInStall = false;
+    if (silence) this.stalledAfter = this.options.device.lastSequence;
+  }
+
   want(position: number): void {
-    if (this.erased) return;
+    if (this.erased || this.restsAt(position)) return;
+    this.resting = !this.options.playing();
+    if (!this.resting) this.follows = this.options.firstPlace?.();
     this.unsettled = position;
     this.wantedAt = this.sendAt = this.environment.now();
     this.waitingSince = Math.min(this.waitingSince, this.wantedAt);
@@ -112,6 +149,7 @@ export class Saver {
     return {
       ...save,
       from: device.from,
+      follows: this.pressedAt === undefined || this.claims ? undefined : this.follows,
       pressed_ms: since <= LONGEST_DURATION_MS ? since : undefined,
     };
   }
@@ -124,6 +162,7 @@ export class Saver {
 
   onAnswer(answer: Message<"saved" | "unsaved" | "ticket">): void {
     this.lacksQuorum = answer.type === "unsaved" && answer.reason === "no_quorum";
+    this.refusedInStall ||= this.lacksQuorum && answer.sequence > this.stalledAfter;
     if (answer.type === "ticket") {
       // A page that has stopped playing leaves the ticket unused, and saves without claiming.
       if (this.claims) this.epoch = Math.max(this.epoch, answer.epoch);
@@ -160,6 +199,7 @@ export class Saver {
       if (sent <= sequence) this.onTheirWay.delete(frame);
     }
     if (first) this.acknowledged = answer.position;
+    this.options.device.stored = this.acknowledged ?? this.stored;
     if (sequence === this.awaited) this.unsettled = undefined;
     this.waitingSince = this.unsettled === undefined ? Infinity : this.environment.now();
   }

@@ -1,3 +1,5 @@
+import type { EdgeHealth } from "./protocol.js";
+
 type State =
   | "steady" // Frames flow, or none are wanted.
   | "patient" // It plays from memory, and waits for a stream to pass.
@@ -9,6 +11,8 @@ type State =
 
 /** What a viewing waits for from the cluster. src/tools/player/supply.h lacks only "missing". */
 export class Supply {
+  /** The edge whose silence is the only sign of a failure. */
+  silent?: string;
   private state: State = "steady";
   private explainedUntil?: number;
   /** The edge that has explained the stall, or alone can. */
@@ -60,6 +64,7 @@ export class Supply {
 
   interrupt(): void {
     this.suspect(undefined);
+    this.silent = undefined;
     this.state = this.patient ? "patient victim" : "interrupted";
   }
 
@@ -69,7 +74,8 @@ export class Supply {
   }
 
   /** `edge` may yet explain it, and is absent if a failure is certain. */
-  lose(edge: string | undefined): void {
+  lose(edge: string | undefined, bySilence = false): void {
+    if (edge === undefined || !this.interrupted) this.silent = bySilence ? edge : undefined;
     if (edge === undefined || (!this.interrupted && edge !== this.witness)) this.suspect(edge);
     this.state = "lost";
   }
@@ -81,11 +87,21 @@ export class Supply {
     this.explainedUntil = Math.max(this.explainedUntil ?? until, until);
   }
 
+  /** What has been found out about a silent edge outweighs what it said before. */
+  judge(edge: string | undefined, health: EdgeHealth | undefined, now: number): void {
+    if (edge === undefined || edge !== this.silent) return;
+    if (health === "sound") this.explain(edge, now);
+    if (health === "failed") this.suspect(edge);
+  }
+
   onShown(now: number): void {
-    if (!this.interrupted && now > (this.explainedUntil ?? now)) this.explainedUntil = undefined;
+    if (this.interrupted) return;
+    this.silent = undefined;
+    if (now > (this.explainedUntil ?? now)) this.explainedUntil = undefined;
   }
 
   goBack(): void {
+    this.silent = undefined;
     this.state = this.interrupted ? "lost" : "gone back";
   }
 

@@ -9,6 +9,7 @@ import type { Playhead } from "./playhead.js";
 import {
   type Cause,
   bytesOf,
+  type EdgeHealth,
   type Frames,
   isFinal,
   type Message,
@@ -58,6 +59,8 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   /** Absent means the saved position, which is probably `near`. */
   frame?: number;
   near: number;
+  /** The lecture's first frame, if a trim has moved that. */
+  first?: number;
   /** The kept place from which it continues, if that may not be where it starts. */
   from?: () => number | undefined;
   /** Whether it needs a ticket to go first, as far as the page knows. */
@@ -132,6 +135,8 @@ export class Viewing implements FeedListener {
     this.playingSpeed = this.grantedSpeed = speed;
     this.actedAt = options.actedAt ?? environment.now();
     this.log.onAction(this.actedAt);
+    if (this.device.id === undefined)
+      this.device.stored = frame === undefined ? undefined : options.from?.();
     this.askJump({ target: frame, speed, need: "needed" });
   }
 
@@ -282,6 +287,12 @@ export class Viewing implements FeedListener {
     this.place.save(this.position);
   }
 
+  /** For a student who goes to another place, and may want to come back. */
+  keepPlace(): void {
+    this.saver.endRest();
+    if (this.paused) this.place.save(this.position);
+  }
+
   /** For a page that may be about to vanish. */
   savePlace(): void {
     const { acknowledged, unsettled } = this.saver;
@@ -349,10 +360,10 @@ export class Viewing implements FeedListener {
       speed: this.playingSpeed,
       rendition: this.rendition(),
       waited_ms: this.log.waited(this.environment.now()),
+      acknowledged: this.saver.stored,
     };
     if (this.id === 0) return { ...play, reason: "start", device: this.options.device.id };
-    const { acknowledged } = this.saver;
-    return { ...play, reason: "seek", viewing: this.id, acknowledged };
+    return { ...play, reason: "seek", viewing: this.id };
   }
 
   timeToCarry(rendition: number): number {
@@ -402,8 +413,10 @@ export class Viewing implements FeedListener {
       return;
     }
     if (isFinal(reason)) {
-      // The place holds for a new recording, but only an edge that has admitted it can save that.
-      if (reason === "replaced" && this.feed.edge !== undefined && !this.stopped) this.stop();
+      if (reason !== "replaced" && this.jump?.need === "optional") this.jump = undefined;
+      // The place outlasts a closing or a new recording, but only an edge that has admitted the
+      // viewing can still save it.
+      if (this.feed.edge !== undefined && !this.stopped) this.stop();
       else this.abandon();
       return this.options.onTrouble({ kind: "refused", reason, retrying: false });
     }
@@ -471,6 +484,7 @@ export class Viewing implements FeedListener {
     const afterSilence = this.framesAt < this.environment.now() - EDGE_BEAT_MS - SILENCE_MS;
     this.framesAt = this.environment.now();
     const held = this.supply.interrupted && frames.first + frames.payloads.length <= this.heldUntil;
+    if (afterSilence && !this.supply.interrupted) this.saver.onStall(true);
     if ((this.supply.interrupted && !held) || afterSilence)
       this.place.gateIfStalled(this.buffer.end, held);
     const atOnce =
@@ -507,17 +521,18 @@ export class Viewing implements FeedListener {
     if (jump && !this.paused) this.runScreen();
   }
 
-  onLost({ edge, letGo, retry = 0 }: Loss): void {
+  onLost({ edge, letGo, bySilence, retry = 0 }: Loss): void {
     this.heldUntil = 0;
     if (this.feed.reception.owesFirstFrame) return this.startAgain(retry);
     // A viewer who was waiting for a stream to pass has no companions, and can simply ask again
     // while they have time to wait.
     const ahead = (this.buffer.end - this.playhead.position) * nominalPeriod(this.playingSpeed);
     const waits = this.supply.patient && (this.paused || ahead > RESERVE_MS + STANDING_REACH_MS);
+    if (!this.supply.interrupted) this.saver.onStall(true);
     if (edge && letGo && !this.supply.interrupted)
       this.supply.explain(edge, this.environment.now());
     if (waits) this.supply.reset();
-    else this.supply.lose(edge);
+    else this.supply.lose(edge, bySilence);
     if (waits && this.playhead.running) this.saveAsVictim();
     this.waitUntil(this.backoff.afterFailure(retry));
   }
@@ -526,11 +541,18 @@ export class Viewing implements FeedListener {
     this.supply.explain(edge, this.environment.now() + QUIET_SPELL_MS);
   }
 
+  onHealth(edge: string | undefined, health: EdgeHealth | undefined): void {
+    this.supply.judge(edge, health, this.environment.now());
+  }
+
   onNotice(notice: Notice): void {
     if (notice.type === "interrupted") {
       const { owesFirstFrame, next } = this.feed.reception;
       // A first frame that the edge holds still comes on time.
       if (owesFirstFrame && notice.frame <= next) return this.startAgain(0);
+      // It has nothing to save, and its companions must not wait for it.
+      if (this.saver.restsAt(this.position) && !owesFirstFrame) return this.standAside();
+      if (!this.supply.interrupted) this.saver.onStall(false);
       this.supply.interrupt();
       this.saver.interrupted = this.heldUntil = notice.frame;
       return this.saveAsVictim();
@@ -538,7 +560,8 @@ export class Viewing implements FeedListener {
     if (notice.type === "rewound") return this.onRewound(notice.frame);
     if (notice.type === "ask_again") return this.endWait();
     this.saver.onAnswer(notice);
-    if (!this.supply.lost || this.jump || !this.saver.lacksQuorum) return;
+    if (notice.type === "unsaved") this.onHealth(this.supply.silent, notice.silent);
+    if (!this.supply.lost || this.jump || !this.saver.cannotSave) return;
     // A recovery that is still to be admitted would wait as long again for the same answer.
     this.place.gateIfStalled(this.buffer.end);
     if (this.place.gated) this.feed.withdraw();
@@ -549,9 +572,12 @@ export class Viewing implements FeedListener {
   }
 
   private onBegun(play: Play, { viewing, frame }: Message<"admitted">): void {
-    const { device, from } = this.options;
-    // The store's latest place may be newer than the page's. A finished lecture starts at 0.
-    const continues = play.frame === undefined && frame > 0;
+    const { device, from, first = 0 } = this.options;
+    // The store's latest place may be newer than the page's.
+    const continues = play.frame === undefined;
+    // A lecture that is new to the student, or finished, begins at its first frame.
+    if (continues) device.stored = frame > first ? frame : undefined;
+    else if (device.id === undefined) device.stored = from?.();
     if (device.id === undefined) device.from = continues ? frame : (from?.() ?? frame);
     this.id = device.id = viewing;
   }
@@ -559,8 +585,9 @@ export class Viewing implements FeedListener {
   /** The screen goes on once its place is acknowledged, or goes back if the store cannot do that. */
   private tryGate(): void {
     if (!this.place.settled) {
-      if (!this.saver.lacksQuorum) return;
-      this.rewind(this.saver.acknowledged ?? 0);
+      const { wayBack } = this.place;
+      if (!this.saver.cannotSave || wayBack === undefined || this.paused) return;
+      this.rewind(wayBack);
       if (!this.canShow(this.playhead.position)) this.leaveStream();
     }
     this.place.run = "starting";
@@ -568,13 +595,21 @@ export class Viewing implements FeedListener {
   }
 
   private onRewound(frame: number): void {
+    if (this.paused) return this.standAside();
+    const { wayBack } = this.place;
     // The edge takes any recovery for a victim's. The next one brings no save, and goes on.
-    if (this.supply.explained) return this.leaveStream();
+    if (wayBack === undefined) return this.leaveStream();
     // The edge may not know of an acknowledgement that came from another.
-    const { acknowledged = 0 } = this.saver;
     this.buffer.continueFrom(frame);
-    this.rewind(Math.min(frame, acknowledged));
-    if (frame > acknowledged) this.leaveStream();
+    this.rewind(Math.min(frame, wayBack));
+    if (frame > wayBack) this.leaveStream();
+  }
+
+  /** A paused viewing leaves a recovery to those who play. */
+  private standAside(): void {
+    if (this.feed.reception.owesFirstFrame && !this.canShow(this.pictured)) this.owePicture();
+    this.feed.abandonFrames();
+    this.supply.reset();
   }
 
   /** Unlike a seek, a recovery finds companions and is not refused for newcomers. */
@@ -890,9 +925,16 @@ export class Viewing implements FeedListener {
     this.saveAsVictim();
     const { end } = this.buffer;
     // A place that is acknowledged already must not wait for a store that may have no quorum.
-    const { unsettled, acknowledged = 0 } = this.saver;
-    const save = unsettled === acknowledged || this.place.waived ? undefined : this.saver.take();
-    this.feed.ask({ ...this.identity(), reason: "recover", frame: end, stream, save }, end, false);
+    const { unsettled, stored = 0 } = this.saver;
+    // The answer says whether a silent edge has failed.
+    const { silent } = this.supply;
+    const waived = silent === undefined ? this.place.waived : this.saver.superseded;
+    const save = unsettled === stored || waived ? undefined : this.saver.take();
+    this.feed.ask(
+      { ...this.identity(), reason: "recover", frame: end, stream, save, silent },
+      end,
+      false,
+    );
   }
 
   private rewind(frame: number): void {

@@ -50,27 +50,31 @@ async function signalAll(nodes: string[], signal: NodeJS.Signals): Promise<void>
 }
 
 test("with no quorum a student is told, goes back at a failure, and returns with a click", async () => {
-  await signalAll(MOST_REPLICAS, "SIGSTOP");
   await viewer.play();
+  await viewer.until(() => player.diagnostics?.saved !== undefined);
+  await signalAll(MOST_REPLICAS, "SIGSTOP");
+  await viewer.watch(50);
   const status = viewer.page.getByRole("status");
   // On a crowded machine a stall of its own could send a playing viewer back too soon.
   await viewer.page.keyboard.press("k");
   await status.getByText("isn’t being saved").waitFor();
+  const saved = await viewer.page.evaluate(() => Math.round(player.diagnostics!.saved! * 25));
   await viewer.page.keyboard.press("k");
-  await viewer.watch(10);
+  await viewer.watch(200);
   await cluster.kill(await source());
   await status.getByText("had to go back").waitFor();
-  await viewer.until(() => painted.some(({ frame }) => frame === 0));
+  await viewer.until(() =>
+    painted.some(({ frame }, at) => frame > (painted[at + 1]?.frame ?? frame)),
+  );
   const stoodAt = await viewer.page.evaluate(
-    () => painted[painted.findIndex(({ frame }) => frame === 0) - 1]!.frame + 1,
+    () => Math.max(...painted.map(({ frame }) => frame)) + 1,
   );
   await signalAll(MOST_REPLICAS, "SIGCONT");
-  await viewer.until(() => player.diagnostics?.saved !== undefined);
   await viewer.page.getByRole("button", { name: /^Return to 1:/ }).click();
   await viewer.until((frame) => player.diagnostics!.saved! * 25 > frame, stoodAt);
   // The first frame's save can be acknowledged before the next refresh has painted it.
   await viewer.watch(1);
-  assert.deepEqual([...new Set(await viewer.runStarts(false))], [START, 0, stoodAt]);
+  assert.deepEqual([...new Set(await viewer.runStarts(false))], [START, saved, stoodAt]);
   await status.getByText(/./).waitFor({ state: "detached" });
 });
 

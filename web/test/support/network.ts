@@ -227,7 +227,8 @@ export class Connection implements Socket {
   }
 
   private answerPlay(play: PlayMessage): void {
-    const { request, frame = this.network.stored ?? 0 } = play;
+    const { stored = 0 } = this.network;
+    const { request, frame = stored < LECTURE.frames ? stored : 0 } = play;
     const needsNoSlot = play.feed === false && this.edge.refusal === "no_slot";
     const reason = needsNoSlot ? undefined : this.edge.refusal;
     if (reason) return this.say({ type: "refused", request, reason, retry_ms: 400 });

@@ -39,7 +39,10 @@ export class Store {
     if (this.erased && !own && !claim) return { type: "unsaved", sequence, reason: "superseded" };
     const replaced = claim || !own ? from : undefined;
     const places = this.places.filter((place) => place !== own && place.frame !== replaced);
-    const isFirst = !outplayed && (this.places[0] ? this.places[0] !== places[0] : !this.erased);
+    const [latest] = this.places;
+    const knewOf =
+      save.follows?.viewing === latest?.viewing && save.follows?.frame === latest?.frame;
+    const isFirst = !outplayed && (latest ? latest !== places[0] || knewOf : !this.erased);
     const first = isFirst || (claim && !outplayed);
     const epoch = this.epoch + 1;
     if (first && !isFirst && save.epoch < epoch) return { type: "ticket", sequence, epoch };
