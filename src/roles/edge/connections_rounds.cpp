@@ -52,7 +52,9 @@ Time Connections::poll(Time now) {
 
 // After a cut, an edge with witnesses learns from them whether the store is well.
 bool Connections::hindered(Time now) const {
-  return shedding_.backlogged(now) ||
+  const bool hears_nobody =
+      table_.sources().links().last_heard() <= now - kDeafAfter && directory_.others_can_save(now);
+  return hears_nobody || shedding_.backlogged(now) ||
          (now < cut_off_at_ + promise::kLongestSave && !directory_.spare_edge(0));
 }
 
