@@ -41,8 +41,8 @@ others for as long as a read takes.
 A bucket's log names the last 50 editions too, for commands and for nodes with no director. That makes each look at a full log about 6.7 kB, where it was 1.5 kB.
 The sizes here are computed: nothing was run with 1,000 nodes.
 
-Left: an edge that starts with a library more than 500 closings old can serve the older ones. So can one that was down at a closing, and starts with an old library and no director.
-A node that is given another cluster's library spreads its numbers, and may close lectures of the same ids until `lectures restored`.
+Left: an edge that starts with a library more than 500 closings old can serve the older ones.
+An edge that was down at a closing, and a node with another cluster's library, were left too, until [the library got an identity](the-clusters-library.md).
 
 ## A restore
 

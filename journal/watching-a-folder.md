@@ -18,3 +18,8 @@ By arithmetic, that cluster in three zones now makes 19,000 looks a second, and 
 A unit test counts the listings. It was not run on a file server, or with real nodes.
 
 A bucket stays as it was. Its log costs each node one request in 2 s, whatever the library's size, and its hourly listing comes to 0.7 MB/s for 1,000 nodes.
+
+## Taken out again
+
+It gave [wrong answers](bugs/fourth-edge-misses-copied-releases.md): what three edges find in their folder says nothing of when another machine's copy changes.
+Every node lists again, at the cost in the first paragraph. A cluster of that size should use a bucket.

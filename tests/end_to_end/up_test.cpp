@@ -61,7 +61,8 @@ TEST_F(Up, StartsAgainWithANodeThatIsDrained) {
   ASSERT_EQ(first->wait(), 0);
   const auto second = up("0", "Dashboard");
   const Config config = load_config(home_ / kConfigFileName);
-  wait_until("it drains again", [&] { return local::NodeProbe(config).is_draining("stream-1"); });
+  wait_until("it drains again",
+             [&] { return local::NodeProbe(config).awaits_operator("stream-1"); });
 }
 
 TEST_F(Up, NamesTheLogOfANodeThatCannotStart) {

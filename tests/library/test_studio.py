@@ -20,6 +20,8 @@ from store import Cluster, Meddler, Store, free_ports, wait_until
 
 CONVOY, WEED = map(os.path.abspath, sys.argv[1:3])
 PART = {"Content-Type": "application/offset+octet-stream"}
+# For a studio with a folder of its own, which the cluster's studios may not have.
+APART = {"CONVOY_LIBRARY_BUCKET": "", "CONVOY_LIBRARY_BUCKET_KEY": "", "CONVOY_CLUSTER_DIRECTORS": "[]"}
 CUES = "WEBVTT\n\n00:01.000 --> 00:03.000\nsecret start\n\n00:05.000 --> 00:06.000\nkept\n\n00:07.500 --> 00:09.000\nsecret end\n"
 
 
@@ -483,7 +485,7 @@ class InABucket(InAFolder):
         launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount -t tmpfs -o size=300m none "$0" && exec "$@"', folder]
         if subprocess.run([*launcher, "true"]).returncode != 0:
             self.skipTest("this user may not mount a small disk")
-        with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder), CONVOY_LIBRARY_BUCKET="", CONVOY_LIBRARY_BUCKET_KEY=""):
+        with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder), **APART):
             self.restart(launcher=launcher)
         disk = Path(f"/proc/{self.studio.pid}/root{folder}")
         (disk / "ids/300000").mkdir(parents=True)
@@ -550,7 +552,7 @@ class InABucket(InAFolder):
     def test_a_copy_from_a_folder_brings_the_original_and_a_removal_deletes_it(self):
         folder = self.folder / "earlier"
         (folder / "ids/200000").mkdir(parents=True)
-        with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder), CONVOY_LIBRARY_BUCKET="", CONVOY_LIBRARY_BUCKET_KEY=""):
+        with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder), **APART):
             self.restart()
         outcome = self.outcome(self.upload(self.video))
         self.cluster.run("lectures", "copy", folder)

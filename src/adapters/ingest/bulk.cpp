@@ -145,7 +145,8 @@ Lecture share(const Storage& storage, const IngestRequest& request, const Finger
     if (!surely_holds(latest, file)) throw unsure(latest.id);
     for (const std::string& course : new_courses(request, {latest})) {
       if (std::ranges::count(courses, course) == 0) continue;
-      const std::int64_t release = request.release.value_or(latest.first_release());
+      const std::int64_t release =
+          request.release.value_or(latest.listing_in(latest.owning_course()).release);
       latest.courses.push_back(course);
       if (release != latest.release) latest.own_listing(course).release = release;
     }

@@ -33,6 +33,11 @@ std::string own_course(const Lecture& lecture, const std::string& course) {
   throw std::runtime_error(fmt::format("it is not in the course {:?}", course));
 }
 
+void require_not_binned(const Lecture& lecture) {
+  if (lecture.binned == 0) return;
+  throw std::runtime_error("its teacher has removed it, and it is deleted unless they undo that");
+}
+
 // A request, checked and converted, with its files in a draft. The quick checks come first.
 class Changes {
  public:
@@ -125,21 +130,20 @@ class Changes {
       lecture.own_listing(own_course(lecture, *request_.release_in)).release = *request_.release;
       return;
     }
-    lecture.release = *request_.release;
-    for (auto& [course, listing] : lecture.listings) listing.release = lecture.release;
+    lecture.set_release(*request_.release);
   }
 
   void apply_courses(Lecture& lecture) const {
-    const std::vector<std::string> before = std::exchange(lecture.courses, {});
-    for (const auto& course : request_.courses.value_or(before)) add_once(lecture.courses, course);
-    for (const std::string& course : request_.added_courses) add_once(lecture.courses, course);
+    const std::vector<std::string> before = lecture.courses;
+    Lecture wanted;
+    for (const auto& course : request_.courses.value_or(before)) add_once(wanted.courses, course);
+    for (const std::string& course : request_.added_courses) add_once(wanted.courses, course);
     for (const std::string& course : request_.removed_courses) {
-      std::erase(lecture.courses, own_course(lecture, course));
+      std::erase(wanted.courses, own_course(wanted, course));
     }
+    lecture.set_courses(wanted.courses);
     for (const std::string& course : before) add_once(lecture.former_courses, course);
     std::erase_if(lecture.former_courses, [&](auto& course) { return lecture.in_course(course); });
-    std::erase_if(lecture.listings, [&](auto& entry) { return !lecture.in_course(entry.first); });
-    if (!lecture.in_course(lecture.owner)) lecture.owner.clear();
   }
 
   void read(const CaptionFile& captions) {
@@ -211,6 +215,7 @@ Ingested ingest(const Storage& storage, const IngestRequest& request, const Prog
 Ingested amend(const Storage& storage, LectureId id, const IngestRequest& request,
                const Progress& progress) {
   const Lecture old = storage.describe(id);
+  require_not_binned(old);
   Changes changes(storage, request);
   if (request.file.empty()) {
     changes.check_captions_against(old.recording.frames);
@@ -218,8 +223,10 @@ Ingested amend(const Storage& storage, LectureId id, const IngestRequest& reques
     const bool had_picture = !old.recording.standard().picture_codec.empty();
     changes.convert(had_picture ? old.recording.key_interval : kKeyInterval, progress);
   }
-  Lecture lecture =
-      storage.change(id, changes.draft(), [&](Lecture& latest) { changes.apply(latest); });
+  Lecture lecture = storage.change(id, changes.draft(), [&](Lecture& latest) {
+    require_not_binned(latest);
+    changes.apply(latest);
+  });
   if (progress && !request.file.empty()) progress(1);
   if (old.trimmed() && !request.file.empty()) {
     changes.warnings().push_back(

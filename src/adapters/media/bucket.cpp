@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <random>
+#include <thread>
 
 #include "adapters/media/frame_file.h"
 #include "adapters/media/in_parallel.h"
@@ -15,10 +17,14 @@ namespace {
 
 constexpr auto kNodesPatience = 200ms;
 constexpr auto kCommandsPatience = 30s;
+// An edit waits so long for a read to give the edition that the cluster knows.
+constexpr auto kLongestLag = 5s;
+constexpr auto kRereadEvery = 250ms;
 
 const std::string kLogKey = "changed";
 const std::string kDamagedMark = "damaged ";
 const std::string kSummaryKey = "summary";
+const std::string kIdentityKey = "identity";
 // Apart from the lectures' files, so that a listing has one entry for each lecture.
 const std::string kDescriptions = "descriptions/";
 const std::string kClaims = "ids/";
@@ -119,6 +125,20 @@ s3::Object Bucket::description(const s3::Client& client, LectureId id) const {
   return *std::move(object);
 }
 
+s3::Object Bucket::current_description(LectureId id, const Editions& known) const {
+  for (auto left = kLongestLag / kRereadEvery; left > 0; --left) {
+    s3::Object object = description(writer_, id);
+    const Lecture lecture = decode_lecture(id, object.bytes);
+    // The generation costs a request.
+    if (!is_behind(lecture, known, 0) ||
+        !is_behind(lecture, known, ChangeLog::parse(change_mark()).generation)) {
+      return object;
+    }
+    std::this_thread::sleep_for(kRereadEvery);
+  }
+  throw behind(id);
+}
+
 std::string Bucket::change_mark() const {
   // Asking why takes time, so a node first reports an outage.
   const bool ask_why = log_failed_.exchange(true) || &reader_ != &hasty_;
@@ -129,6 +149,27 @@ std::string Bucket::change_mark() const {
   } catch (const Damaged& damage) {
     return kDamagedMark + damage.stamp;  // Listings stand in for the log.
   }
+}
+
+LibraryId Bucket::identity(const std::string& mark) const {
+  const ChangeLog log = ChangeLog::parse(mark);
+  if (log.library != 0 || mark.starts_with(kDamagedMark)) return log.library;
+  return stored_identity().value_or(log.epoch == 0 ? 0 : kUnnamedLibrary);
+}
+
+std::optional<LibraryId> Bucket::stored_identity() const try {
+  const auto object = get(reader_, kIdentityKey);
+  if (!object) return std::nullopt;
+  LibraryId identity = 0;
+  std::from_chars(object->bytes.data(), object->bytes.data() + object->bytes.size(), identity);
+  return identity;
+} catch (const Damaged&) {
+  return 0;
+}
+
+void Bucket::name_if_new(LibraryId identity) const {
+  if (by_id(writer_, kClaims).empty() && by_id(writer_, kDescriptions).empty())
+    put_if(kIdentityKey, std::to_string(identity), std::nullopt);
 }
 
 Storage::Changes Bucket::changed_between(const std::optional<std::string>& earlier,
@@ -229,12 +270,13 @@ std::string Bucket::read(LectureId id, const std::string& file, std::uint64_t of
 }
 
 LectureId Bucket::claim_id() const {
-  LectureId id = kFirstIngestedLecture;
+  LectureId id = std::max(kFirstIngestedLecture, ask_cluster().last_lecture() + 1);
   // A bucket that is being restored may lack some claims.
   for (const Stamps& taken : {by_id(writer_, kClaims), by_id(writer_, kDescriptions)}) {
     if (!taken.empty()) id = std::max(id, taken.rbegin()->first + 1);
   }
   for (const auto& [source, gone] : removed()) id = std::max(id, gone + 1);
+  if (id == kFirstIngestedLecture) name_if_new(new_identity());
   // By this text a writer knows its own claim, if the store's answer is lost.
   const std::string claim = fmt::format("taken {:08x}{:08x}", random_number(), random_number());
   while (!put_if(claim_key(id), claim, std::nullopt)) ++id;
@@ -283,6 +325,10 @@ ChangeLog Bucket::change_log(const std::function<void(ChangeLog&)>& change) cons
       old = s3::Object{.tag = damage.stamp};  // A new log makes every node list the bucket.
     }
     ChangeLog log = ChangeLog::parse(old ? old->bytes : "");
+    if (log.library == 0) {
+      const bool unnamed = put_if(kIdentityKey, std::to_string(kUnnamedLibrary), std::nullopt);
+      log.library = unnamed ? kUnnamedLibrary : stored_identity().value_or(0);
+    }
     change(log);
     if (put_if(kLogKey, log.text(), old ? std::optional(old->tag) : std::nullopt)) {
       return log;
@@ -354,6 +400,11 @@ LectureId Bucket::publish(const Draft& draft, const Lecture& lecture) const {
     throw std::runtime_error(
         fmt::format("the id {} is another lecture's in {}", numbered.id, name()));
   }
+  // Another writer may have published it under this id, and a removal have come before this write.
+  if (lecture.id != 0 && claim_of(lecture.id) == kRemoved) {
+    remove(lecture.id);
+    throw std::runtime_error(fmt::format("lecture {} was removed meanwhile", lecture.id));
+  }
   return numbered.id;
 }
 
@@ -363,10 +414,12 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
   // Writes that were overtaken, perhaps only after they were made and their answer was lost.
   std::vector<EditionNumber> overtaken;
   bool removed = false;
+  bool offered = false;  // A description that names the uploaded files may have been written.
+  const Editions known = ask_cluster();
   Lecture lecture;
   try {
     for (;; overtaken.push_back(lecture.edition.number)) {
-      const s3::Object old = description(writer_, id);
+      const s3::Object old = current_description(id, known);
       const Lecture before = decode_lecture(id, old.bytes);
       removed = before.edition.removed;
       if (removed) throw NoSuchLecture(id, name());
@@ -386,6 +439,7 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
         lecture.follow(before, generation);
         return lecture;
       };
+      offered = true;
       if (commit(id, old.tag, next)) break;
     }
   } catch (const UnknownOutcome&) {
@@ -394,7 +448,7 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
     if (!overtaken.empty()) throw UnknownOutcome(id, error.what());
     throw;
   } catch (const std::exception&) {
-    if (overtaken.empty() || removed || claim_of(id) == kRemoved) discard(id, uploaded);
+    if (!offered || removed || claim_of(id) == kRemoved) discard(id, uploaded);
     throw;
   }
   discard(id, files, lecture.files());
@@ -402,6 +456,7 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
 }
 
 Edition Bucket::remove(LectureId id) const {
+  require_own();
   Lecture lecture;
   for (bool written = false; !written;) {
     lecture = {.id = id};
@@ -437,13 +492,13 @@ void Bucket::clear_away(LectureId id) const {
   }
 }
 
-EditionNumber Bucket::begin_generation(EditionNumber known, LectureId taken) const {
+void Bucket::write_generation(EditionNumber generation, LectureId taken) const {
+  name_if_new(new_identity());
   if (taken >= kFirstIngestedLecture) put_if(claim_key(taken), "taken", std::nullopt);
-  const ChangeLog written = change_log([&](ChangeLog& log) {
+  change_log([&](ChangeLog& log) {
     log.epoch = random_number() | 1;
-    log.generation = number_after(std::max(known, log.newest().highest()));
+    log.generation = std::max(log.generation, generation);
   });
-  return written.generation;
 }
 
 // Every library begins with the same ids, so a note says whose lecture took each.
@@ -472,6 +527,7 @@ bool Bucket::claim_for_copy(const Lecture& lecture) const {
 void Bucket::copy_from(const MediaFolder& folder,
                        const std::function<void(const Lecture&)>& copied) const {
   if (folder.change_mark().empty()) throw std::runtime_error(folder.name() + " has no lectures");
+  name_if_new(std::max(folder.identity(""), kUnnamedLibrary));
   // The highest first, so that an ingest into this store takes none of the folder's ids.
   put_if(claim_key(folder.highest_id()), kCopied, std::nullopt);
   if (const EditionNumber generation = folder.generation()) {

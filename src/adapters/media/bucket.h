@@ -15,6 +15,7 @@ class Bucket : public Storage {
   std::string name() const override { return reader_.url(); }
   bool remote() const override { return true; }
   std::string change_mark() const override;
+  LibraryId identity(const std::string& mark) const override;
   Changes changed_between(const std::optional<std::string>& earlier,
                           const std::string& later) const override;
   Stamps stamps() const override;
@@ -31,7 +32,6 @@ class Bucket : public Storage {
   LectureId publish(const Draft& draft, const Lecture& lecture) const override;
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
   Edition remove(LectureId id) const override;
-  EditionNumber begin_generation(EditionNumber known, LectureId taken) const override;
 
   // Names each lecture that a copy went past.
   class LeftOut : public std::runtime_error {
@@ -46,6 +46,10 @@ class Bucket : public Storage {
   // Gives the description to be written, in the library's generation.
   using Describe = std::function<Lecture(EditionNumber generation)>;
 
+  void write_generation(EditionNumber generation, LectureId taken) const override;
+  void name_if_new(LibraryId identity) const;
+  // 0 if it is damaged.
+  std::optional<LibraryId> stored_identity() const;
   // False if the id has a description already, or its lecture was removed.
   bool create(const std::filesystem::path& files, const Lecture& lecture,
               const Describe& first) const;
@@ -62,6 +66,8 @@ class Bucket : public Storage {
   // Throws Damaged if the store answers, but cannot give this object.
   std::optional<s3::Object> get(const s3::Client& client, const std::string& key) const;
   s3::Object description(const s3::Client& client, LectureId id) const;
+  // The same, for an edit. Throws if it stays older than the cluster knows.
+  s3::Object current_description(LectureId id, const Editions& known) const;
   // Every conditional write. Throws if the store does not honour conditions.
   bool put_if(const std::string& key, std::string_view bytes,
               const std::optional<std::string>& tag) const;

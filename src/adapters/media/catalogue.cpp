@@ -14,8 +14,6 @@ namespace {
 constexpr int kScansPerListing = 4;
 constexpr int kLecturesListedPerScan = 500;
 constexpr int kScansPerRemoteListing = 1750;
-// A node that relies on others lists a folder this many times more seldom.
-constexpr std::size_t kSeldomWhileRelying = 100;
 // A listing that stands in for the log may lag, so another follows.
 constexpr int kScansToSecondListing = 16;
 // A scan asks again for so many of those that are behind. After a restore that may be all.
@@ -70,6 +68,10 @@ std::optional<std::string> Catalogue::complaint() const {
 }
 
 void CatalogueScanner::learn(const Editions& editions) {
+  if (editions.library != 0) {
+    keep_to(editions.library);
+    told_ = true;
+  }
   if (editions.generation > generation_) begin_generation(editions.generation);
   for (const auto& [id, edition] : editions.lectures) {
     if (edition.number < generation_) continue;
@@ -77,10 +79,29 @@ void CatalogueScanner::learn(const Editions& editions) {
     // A read shows whether the storage still has a lecture that was removed.
     if (edition.removed && entry.lecture) suspected_.insert(id);
     settled_ = false;
-    if (!note(entry, edition)) continue;
-    touched_ = true;
-    ++learnt_since_listing_;
+    touched_ |= note(entry, edition);
   }
+}
+
+void CatalogueScanner::keep_to(LibraryId library) {
+  const LibraryId before = std::exchange(library_, library);
+  touched_ |= before != library;
+  if (before == 0 || before == library) return;
+  latest_ = std::make_shared<const Catalogue>();
+  entries_.clear();
+  suspected_.clear();
+  mark_.reset();
+  listed_ = false;
+  generation_ = 0;
+  highest_lecture_ = 0;
+}
+
+void CatalogueScanner::check_identity(const std::string& mark) {
+  if (storage_.remote() && mark == mark_) return;
+  const LibraryId found = storage_.identity(mark);
+  if (found == 0) return;
+  if (told_ && found != library_) throw ForeignLibrary(storage_.name(), found);
+  keep_to(found);
 }
 
 bool CatalogueScanner::note(Entry& entry, const Edition& edition) const {
@@ -106,6 +127,7 @@ void CatalogueScanner::begin_generation(EditionNumber generation) {
 std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
   try {
     const std::string mark = storage_.change_mark();
+    check_identity(mark);
     // A bucket's mark is one object, which may be lost alone.
     if (mark.empty() && !storage_.remote()) {
       // What is left when a file system is unmounted.
@@ -117,6 +139,9 @@ std::shared_ptr<const Catalogue> CatalogueScanner::scan() {
       if (latest_->trouble) spdlog::info("{} can be read again", storage_.name());
     }
     publish(std::nullopt);
+  } catch (const ForeignLibrary& error) {
+    if (latest_->trouble != error.what()) spdlog::error("{}", error.what());
+    publish(error.what());
   } catch (const std::exception& error) {
     const auto trouble =
         fmt::format("cannot read the lectures in {}: {}", storage_.name(), error.what());
@@ -154,29 +179,13 @@ void CatalogueScanner::list_if_due(bool changes_known) {
   const auto in_folder = [this] {
     return std::max(kScansPerListing, static_cast<int>(entries_.size() / kLecturesListedPerScan));
   };
-  // The cluster passes on only the latest editions, so many of them may stand for more.
-  const bool relies = relies_ && listed_ && !remote && !latest_->trouble &&
-                      in_folder() > kScansPerListing && learnt_since_listing_ < Editions::kKept / 2;
-  if (relies && !changes_known) changes_known = note_new_lectures();
-  if (!relies || ++scans_ % kSeldomWhileRelying == 0) --scans_until_listing_;
+  --scans_until_listing_;
   if (changes_known && scans_until_listing_ > 0 && listed_) return;
   list();
   // The listing may lag, and a second change within one tick of a file system's clock leaves the
   // mark as it is.
   scans_until_listing_ = changes_known ? (remote ? kScansPerRemoteListing : in_folder())
                                        : (remote ? kScansToSecondListing : 1);
-}
-
-bool CatalogueScanner::note_new_lectures() {
-  const std::vector<LectureId> ids = storage_.list();
-  for (const LectureId id : ids) {
-    if (entries_.contains(id)) continue;
-    entries_[id].outdated = true;
-    touched_ = true;
-  }
-  return std::ranges::all_of(entries_, [&](const auto& entry) {
-    return !entry.second.lecture || std::ranges::binary_search(ids, entry.first);
-  });
 }
 
 std::set<LectureId> CatalogueScanner::find_outdated(std::size_t probes) {
@@ -233,7 +242,6 @@ void CatalogueScanner::list() {
   }
   touched_ |= !std::exchange(listed_, true);
   settled_ = false;
-  learnt_since_listing_ = 0;
 }
 
 bool CatalogueScanner::all_removed(std::set<LectureId> ids) const {
@@ -338,7 +346,9 @@ void CatalogueScanner::publish(std::optional<std::string> trouble) {
     return;
   }
   Catalogue catalogue{.trouble = std::move(trouble), .listed = listed};
-  Editions editions{.generation = generation_};
+  if (!entries_.empty()) highest_lecture_ = std::max(highest_lecture_, entries_.rbegin()->first);
+  Editions editions{
+      .generation = generation_, .library = library_, .highest_lecture = highest_lecture_};
   for (const auto& [id, entry] : entries_) {
     editions.lectures.emplace_hint(editions.lectures.end(), id, entry.newest);
     if (entry.behind) catalogue.behind.insert(id);

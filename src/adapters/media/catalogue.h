@@ -47,10 +47,6 @@ class CatalogueScanner {
   // What the cluster knows. It counts from the next scan.
   void learn(const Editions& editions);
 
-  // Other nodes watch the storage, and this one learns what they find. It then seldom looks at each
-  // description of a large folder.
-  void rely_on_others(bool relies) { relies_ = relies; }
-
   // Makes the next scan find also what has not moved the mark.
   void distrust_mark() { scans_until_listing_ = 0; }
 
@@ -77,11 +73,12 @@ class CatalogueScanner {
     bool operator==(const Entry&) const = default;
   };
 
+  void keep_to(LibraryId library);
+  // Throws ForeignLibrary.
+  void check_identity(const std::string& mark);
   void begin_generation(EditionNumber generation);
   void follow(const std::string& mark);
   void list_if_due(bool changes_known);
-  // False if some have gone, which only a listing can judge.
-  bool note_new_lectures();
   void list();
   std::set<LectureId> find_outdated(std::size_t probes);
   bool all_removed(std::set<LectureId> ids) const;
@@ -104,9 +101,11 @@ class CatalogueScanner {
   std::shared_ptr<const Catalogue> latest_ = std::make_shared<const Catalogue>();
   std::map<LectureId, Entry> entries_;
   bool listed_ = false;
-  bool touched_ = false;  // The entries may differ from `latest_`.
-  bool settled_ = false;  // No entry was outdated, and none has changed since.
-  bool relies_ = false;
+  bool touched_ = false;   // The entries may differ from `latest_`.
+  bool settled_ = false;   // No entry was outdated, and none has changed since.
+  LibraryId library_ = 0;  // Whose lectures the entries are.
+  bool told_ = false;      // The cluster has named that library, so no other is read.
+  LectureId highest_lecture_ = 0;
   std::set<LectureId> suspected_;  // To be read, and to stay as they are until then.
   EditionNumber generation_ = 0;
   LectureId last_reread_ = 0;

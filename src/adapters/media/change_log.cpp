@@ -8,7 +8,7 @@ namespace convoy::media {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog::Write, token, id, begun_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeLog, epoch, count, latest, unfinished,
-                                                editions, generation)
+                                                editions, generation, library)
 
 ChangeLog ChangeLog::parse(const std::string& text) {
   try {

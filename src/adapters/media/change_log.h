@@ -44,6 +44,7 @@ struct ChangeLog {
   // A writer of release 0.4.0 drops these two.
   std::vector<Edition> editions;  // Of the last few in `latest`.
   EditionNumber generation = 0;
+  LibraryId library = 0;  // A copy of `identity`, which spares nodes a read. 0.5.0 drops it.
 };
 
 }  // namespace convoy::media

@@ -20,12 +20,19 @@ class NoFrames : public FrameReader {
 
 }  // namespace
 
-std::shared_ptr<const Storage> open_storage(const Config::Library& settings, User user) {
+std::shared_ptr<const Storage> open_storage(const Config::Library& settings, User user,
+                                            std::shared_ptr<ClusterKnowledge> heeded) {
   if (settings.folder.empty()) return nullptr;
-  if (settings.bucket.empty()) return std::make_shared<MediaFolder>(settings.folder);
-  return std::make_shared<Bucket>(
-      s3::Settings{settings.bucket, settings.bucket_region, settings.bucket_key}, settings.folder,
-      user);
+  std::shared_ptr<Storage> storage;
+  if (settings.bucket.empty()) {
+    storage = std::make_shared<MediaFolder>(settings.folder);
+  } else {
+    storage = std::make_shared<Bucket>(
+        s3::Settings{settings.bucket, settings.bucket_region, settings.bucket_key}, settings.folder,
+        user);
+  }
+  storage->heed(std::move(heeded));
+  return storage;
 }
 
 class DiskLibrary::State {
@@ -87,7 +94,6 @@ class DiskLibrary::State {
   const std::shared_ptr<const Storage> storage;
   std::atomic<std::shared_ptr<const Catalogue>> catalogue;
   std::atomic<bool> awaiting = false;
-  std::atomic<bool> relies = false;
   std::atomic<std::uint64_t> learned = 0;
   Failures failures;
   std::optional<ChunkCache> cache;
@@ -106,7 +112,6 @@ class DiskLibrary::State {
     scan_asked_for_ = false;
     lock.unlock();
     for (const auto& [editions, receipt] : lessons) scanner_->learn(editions);
-    scanner_->rely_on_others(relies);
     // Longer than it takes to give up on a description that hangs.
     scan_due_ = Clock::now() + 5 * kHungAfter;
     const auto latest = scanner_->scan();
@@ -202,8 +207,6 @@ std::unique_ptr<FrameReader> DiskLibrary::open(LectureId lecture, Frame first,
 }
 
 void DiskLibrary::await_cluster() { state_->awaiting = state_->storage != nullptr; }
-
-void DiskLibrary::rely_on_others(bool relies) { state_->relies = relies; }
 
 void DiskLibrary::learn(const Editions& editions, std::uint64_t receipt) {
   state_->learn(editions, receipt);

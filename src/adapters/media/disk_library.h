@@ -13,7 +13,8 @@ namespace convoy::media {
 
 // The bucket or the folder that the settings name, or null if they name neither.
 std::shared_ptr<const Storage> open_storage(const Config::Library& settings,
-                                            User user = User::kNode);
+                                            User user = User::kNode,
+                                            std::shared_ptr<ClusterKnowledge> heeded = nullptr);
 
 // The ingested lectures of a storage, and the synthetic ones. Only the constructor touches a
 // disk on the caller's thread. Any thread may call it; each reader belongs to one.
@@ -62,8 +63,6 @@ class DiskLibrary : public Library, public EditionFollower {
   // For a node that decides who may watch: it knows no lecture until it has learnt from the
   // cluster, as the storage may give descriptions from before a closing.
   void await_cluster();
-  // As CatalogueScanner has it.
-  void rely_on_others(bool relies);
   void learn(const Editions& editions, std::uint64_t receipt) override;
   std::uint64_t learned() const override;
   std::shared_ptr<const Editions> editions() const override;

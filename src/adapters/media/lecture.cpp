@@ -158,6 +158,27 @@ Listing& Lecture::own_listing(const std::string& course) {
   return listings.try_emplace(course, listing_in(course)).first->second;
 }
 
+void Lecture::set_release(std::int64_t time) {
+  release = time;
+  for (auto& [course, listing] : listings) listing.release = time;
+}
+
+void Lecture::set_courses(std::vector<std::string> all) {
+  const Lecture before = *this;
+  courses = std::move(all);
+  std::optional<std::int64_t> of_left;
+  for (const std::string& course : before.courses) {
+    if (!in_course(course)) of_left = std::max(of_left.value_or(0), listing_in(course).release);
+  }
+  const std::int64_t inherited = of_left.value_or(listing_in(before.owning_course()).release);
+  std::erase_if(listings, [&](const auto& entry) { return !in_course(entry.first); });
+  if (!in_course(owner)) owner.clear();
+  if (courses.empty()) release = inherited;
+  for (const std::string& course : courses) {
+    if (!before.in_course(course) && inherited != release) own_listing(course).release = inherited;
+  }
+}
+
 std::int64_t Lecture::first_release() const {
   if (courses.empty()) return release;
   std::int64_t first = std::numeric_limits<std::int64_t>::max();
@@ -189,7 +210,8 @@ bool Lecture::in_course(const std::string& course) const {
 }
 
 void Lecture::follow(const Lecture& before, EditionNumber generation) {
-  const EditionNumber number = number_after(std::max(before.edition.number, generation));
+  const EditionNumber number =
+      number_after(std::max({before.edition.number, edition.number, generation}));
   edition = before.edition;
   edition.merge(
       {.number = number, .closed = shuts_out(before, *this) ? number : 0, .recording = cut()},
@@ -208,6 +230,12 @@ std::optional<std::size_t> Lecture::edits_since(EditionNumber number) const {
   const auto edit = std::find(edits.rbegin(), edits.rend(), static_cast<std::uint32_t>(number));
   if (number == 0 || edit == edits.rend()) return std::nullopt;
   return edit - edits.rbegin();
+}
+
+// Release 0.4.0 drops the number, and may have edited so often that `edits` shows none.
+bool Lecture::precedes(EditionNumber number) const {
+  if (edition.number != 0) return edition.number < number;
+  return number != 0 && !edits_since(number) && edits.size() < kEditsKept;
 }
 
 LectureInfo Lecture::info(Rendition rendition) const {

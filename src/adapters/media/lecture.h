@@ -117,6 +117,11 @@ struct Lecture {
   Listing listing_in(const std::string& course) const;
   // The same, to be changed.
   Listing& own_listing(const std::string& course);
+  // In all its courses.
+  void set_release(std::int64_t time);
+  // Each course that is new to it gets the latest release of those that it leaves, or if it leaves
+  // none, its owner's. So no change of courses opens what a teacher has hidden.
+  void set_courses(std::vector<std::string> all);
   // The earliest in any of its courses.
   std::int64_t first_release() const;
   // In some course. Reads the wall clock.
@@ -131,12 +136,15 @@ struct Lecture {
   // Students may download it now.
   bool has_copies() const;
   bool in_course(const std::string& course) const;
-  // Numbers it as the description that replaces `before`, in a library of that generation.
+  // Numbers it as the description that replaces `before`, in a library of that generation. An edit
+  // may have raised its number, and the new one is above that too.
   void follow(const Lecture& before, EditionNumber generation);
   // What replaces it when it is removed.
   Lecture removal(EditionNumber generation) const;
   // How many edits came after the one with that number. Nothing if `edits` does not show that one.
   std::optional<std::size_t> edits_since(EditionNumber number) const;
+  // Whether it is from before the edition with that number.
+  bool precedes(EditionNumber number) const;
   LectureInfo info(Rendition rendition = kStandardRendition) const;
   std::set<std::string> files() const;
 };

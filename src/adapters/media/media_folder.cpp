@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kDescriptionFile = "lecture.json";
 constexpr const char* kGenerationFile = "generation";
+constexpr const char* kIdentityFile = "identity";
 
 std::vector<LectureId> ids_in(const fs::path& folder) {
   std::vector<LectureId> ids;
@@ -57,6 +58,8 @@ std::string stamp_of(const fs::path& path) {
                      status.st_ctim.tv_nsec);
 }
 
+std::string numbered_draft(LectureId id) { return fmt::format("lecture-{}", id); }
+
 std::vector<std::string> files_only_in(const Lecture& lecture, const Lecture& other) {
   std::vector<std::string> files;
   std::ranges::set_difference(lecture.files(), other.files(), std::back_inserter(files));
@@ -80,6 +83,21 @@ std::string MediaFolder::change_mark() const {
   // Unlike stamp_of, this reports a folder that may not be entered.
   const fs::path lectures = local_folder() / "lectures";
   return fs::exists(lectures) ? stamp_of(lectures) : "";
+}
+
+LibraryId MediaFolder::identity(const std::string& /*mark*/) const {
+  // First, as the identity is written before them.
+  const bool used = std::ranges::any_of(std::array{"ids", "lectures"}, [this](const char* part) {
+    return fs::exists(local_folder() / part) && !fs::is_empty(local_folder() / part);
+  });
+  return std::max(number_in(local_folder() / kIdentityFile), used ? kUnnamedLibrary : 0);
+}
+
+void MediaFolder::name_if_new() const {
+  const auto is_new = [this] { return identity("") == 0; };
+  if (!is_new()) return;
+  write_if(*this, local_folder() / kIdentityFile, text_of(new_identity()), is_new);
+  sync_to_disk(local_folder());
 }
 
 Storage::Changes MediaFolder::changed_between(const std::optional<std::string>& earlier,
@@ -144,7 +162,13 @@ LectureId MediaFolder::publish(const Draft& draft, const Lecture& lecture) const
   for (const auto& file : fs::directory_iterator(whole)) sync_to_disk(file);
   sync_to_disk(whole);
   const LectureId id = lecture.id == 0 ? claim_id() : lecture.id;
-  fs::rename(whole, path_of(id));
+  // Another writer may have published it under this id. A removal that this look misses deletes
+  // the folder of this name.
+  const fs::path numbered = draft.path() / numbered_draft(id);
+  fs::rename(whole, numbered);
+  if (lecture.id != 0 && removal_of(id))
+    throw std::runtime_error(fmt::format("lecture {} was removed meanwhile", id));
+  fs::rename(numbered, path_of(id));
   make_durable(id, {local_folder() / "lectures", local_folder()});
   return id;
 }
@@ -161,20 +185,24 @@ LectureId MediaFolder::highest_id() const {
 
 // A claim outlives its lecture: students' positions and tokens still name a removed one.
 LectureId MediaFolder::claim_id() const {
+  const LectureId taken = ask_cluster().last_lecture();
+  name_if_new();
   create();
   const fs::path claims = local_folder() / "ids";
-  LectureId id = highest_id() + 1;
+  LectureId id = std::max(highest_id(), taken) + 1;
   while (!fs::create_directory(claims / std::to_string(id))) ++id;
   sync_to_disk(claims);
   return id;
 }
 
 Lecture MediaFolder::change(LectureId id, const Draft& draft, const Edit& edit) const {
+  const Editions known = ask_cluster();
   Lecture before;
   Lecture lecture;
   for (;;) {
     const EditionNumber its_generation = generation();
     lecture = before = describe(id);
+    if (is_behind(before, known, its_generation)) throw behind(id);
     edit(lecture);
     lecture.follow(before, its_generation);
     const std::vector<std::string> added = files_only_in(lecture, before);
@@ -226,6 +254,10 @@ Edition MediaFolder::remove(LectureId id) const {
     sync_to_disk(removed);
     sync_to_disk(local_folder());
     fs::create_directories(local_folder() / "ids" / std::to_string(id));
+    for (const auto& draft : fs::directory_iterator(local_folder() / "drafts")) {
+      if (fs::exists(draft.path() / numbered_draft(id)))
+        fs::remove_all(draft.path() / numbered_draft(id));
+    }
     const Turn turn(*this, "");
     if (!unchanged() || !turn.remove(path_of(id))) continue;
     make_durable(id, {local_folder() / "lectures"});
@@ -238,20 +270,19 @@ EditionNumber MediaFolder::generation() const {
   return number_in(local_folder() / kGenerationFile);
 }
 
-EditionNumber MediaFolder::begin_generation(EditionNumber known, LectureId taken) const {
-  if (change_mark().empty()) throw std::runtime_error(name() + " has no lectures");
+void MediaFolder::write_generation(EditionNumber number, LectureId taken) const {
+  if (change_mark().empty()) {
+    throw std::runtime_error(
+        name() + " has no lectures; for a new library, make the folder `lectures` in it");
+  }
+  name_if_new();
   if (taken > highest_id()) {
     fs::create_directories(local_folder() / "ids" / std::to_string(taken));
     sync_to_disk(local_folder() / "ids");
   }
-  for (;;) {
-    const EditionNumber before = generation();
-    const EditionNumber number = number_after(std::max(known, before));
-    const auto unchanged = [&] { return generation() == before; };
-    if (!write_if(*this, local_folder() / kGenerationFile, text_of(number), unchanged)) continue;
-    sync_to_disk(local_folder());
-    return number;
-  }
+  write_if(*this, local_folder() / kGenerationFile, text_of(number),
+           [&] { return generation() < number; });
+  sync_to_disk(local_folder());
 }
 
 }  // namespace convoy::media

@@ -21,6 +21,7 @@ class MediaFolder : public Storage {
   std::string name() const override { return local_folder(); }
   // Throws if the folder is missing.
   std::string change_mark() const override;
+  LibraryId identity(const std::string& mark) const override;
   Changes changed_between(const std::optional<std::string>& earlier,
                           const std::string& later) const override;
   Stamps stamps() const override;
@@ -36,7 +37,10 @@ class MediaFolder : public Storage {
   LectureId publish(const Draft& draft, const Lecture& lecture) const override;
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
   Edition remove(LectureId id) const override;
-  EditionNumber begin_generation(EditionNumber known, LectureId taken) const override;
+
+ private:
+  void write_generation(EditionNumber number, LectureId taken) const override;
+  void name_if_new() const;
 };
 
 }  // namespace convoy::media

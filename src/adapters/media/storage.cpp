@@ -12,7 +12,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path drafts_lock(const fs::path& root) {
+fs::path drafts_lock(const Storage& storage) {
+  storage.require_own();
+  const fs::path& root = storage.local_folder();
   fs::create_directories(root / "drafts");
   return root / "drafts.lock";
 }
@@ -27,14 +29,23 @@ UnknownOutcome::UnknownOutcome(LectureId id, std::string_view problem)
           "{}, so lecture {} may or may not have been written; `convoy lectures` will tell",
           problem, id)) {}
 
+ForeignLibrary::ForeignLibrary(const std::string& storage, LibraryId found)
+    : std::runtime_error(fmt::format(
+          "{}: {} {}; if it is to take that one's place, run `convoy lectures restored`",
+          kForeignLibraryObstacle, storage,
+          found == 0 ? "is empty, and may not be mounted" : "has another `identity`")) {}
+
 Storage::Draft::Draft(const Storage& storage)
-    : writers_lock_(drafts_lock(storage.local_folder()), O_RDWR | O_CREAT) {
+    : writers_lock_(drafts_lock(storage), O_RDWR | O_CREAT),
+      users_(storage.local_folder() / "drafts.users.lock", O_RDWR | O_CREAT) {
   const fs::path drafts = storage.local_folder() / "drafts";
-  // Every live writer shares the lock, so whatever its sole holder has found is abandoned. It
-  // shares the lock again at once, as all others wait meanwhile.
+  // Every live writer has marked that file, so whatever the only one has found is abandoned.
+  // Writers of release 0.5.0 know only the other lock. Nobody here waits for it.
+  users_.mark_in_use();
   std::vector<fs::path> abandoned(fs::directory_iterator(drafts), fs::directory_iterator{});
-  if (!abandoned.empty() && !writers_lock_.lock(LOCK_EX | LOCK_NB)) abandoned.clear();
-  writers_lock_.lock(LOCK_SH);
+  if (!abandoned.empty() && (users_.used_by_others() || !writers_lock_.lock(LOCK_EX | LOCK_NB)))
+    abandoned.clear();
+  writers_lock_.lock(LOCK_SH | LOCK_NB);
   std::error_code left_for_the_next_writer;
   for (const fs::path& each : abandoned) fs::remove_all(each, left_for_the_next_writer);
   std::random_device random;
@@ -46,6 +57,57 @@ Storage::Draft::Draft(const Storage& storage)
 Storage::Draft::~Draft() {
   std::error_code left_for_the_next_writer;
   fs::remove_all(path_, left_for_the_next_writer);
+}
+
+EditionNumber Storage::begin_generation(EditionNumber known, LectureId taken,
+                                        const std::function<void(EditionNumber)>& prepare) const {
+  const EditionNumber stored = changed_between(std::nullopt, change_mark()).editions.highest();
+  const EditionNumber generation = number_after(std::max(known, stored));
+  if (prepare) prepare(generation);
+  write_generation(generation, taken);
+  return generation;
+}
+
+void Storage::require_own() const {
+  if (!cluster_) return;
+  const auto read_own = [this] { return identity(remote() ? change_mark() : ""); };
+  // A folder may be unmounted at any time.
+  const auto is = [&](LibraryId library) {
+    return library != 0 && ((remote() && *verified_ == library) || read_own() == library);
+  };
+  LibraryId clusters = cluster_->library();
+  if (!is(clusters)) {
+    clusters = cluster_->ask().library;
+    if (clusters == 0) return;
+    // A bucket that has lost its log may have lectures and no identity.
+    const LibraryId own = read_own();
+    if (own != clusters && (own != 0 || stamps().empty())) throw ForeignLibrary(name(), own);
+  }
+  *verified_ = clusters;
+}
+
+LibraryId Storage::new_identity() {
+  std::random_device random;
+  return std::uniform_int_distribution<LibraryId>(kUnnamedLibrary + 1)(random);
+}
+
+Editions Storage::ask_cluster() const {
+  Editions known = cluster_ ? cluster_->ask() : Editions();
+  require_own();
+  return known;
+}
+
+bool Storage::is_behind(const Lecture& lecture, const Editions& known, EditionNumber generation) {
+  const auto newest = known.lectures.find(lecture.id);
+  return newest != known.lectures.end() && newest->second.number >= generation &&
+         lecture.precedes(newest->second.number);
+}
+
+std::runtime_error Storage::behind(LectureId id) const {
+  return std::runtime_error(fmt::format(
+      "{} lacks the newest edition of lecture {}; if it was restored, and does not just lag, run "
+      "`convoy lectures restored`",
+      name(), id));
 }
 
 std::vector<std::string> Storage::removal_notes(const Lecture& lecture) {

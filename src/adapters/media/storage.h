@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -36,6 +37,26 @@ class Overtaken : public std::runtime_error {
       : std::runtime_error("lecture " + std::to_string(id) + " has changed meanwhile") {}
 };
 
+// Of every library that releases up to 0.5.0 began.
+inline constexpr LibraryId kUnnamedLibrary = 1;
+
+// It is another cluster's, or empty where the cluster's has lectures.
+class ForeignLibrary : public std::runtime_error {
+ public:
+  ForeignLibrary(const std::string& storage, LibraryId found);
+};
+
+// What the running cluster knows of its library, for one who writes there. Any thread may call
+// each. They block, and may throw if no node has ever answered.
+class ClusterKnowledge {
+ public:
+  virtual ~ClusterKnowledge() = default;
+  // Asks again. If no node answers, it gives the last answer.
+  virtual Editions ask() = 0;
+  // By the last answer.
+  virtual LibraryId library() = 0;
+};
+
 // A node's viewers cannot wait for a store to recover, but a command can.
 enum class User : std::uint8_t { kNode, kCommand };
 
@@ -53,6 +74,7 @@ class Storage {
 
    private:
     File writers_lock_;
+    File users_;
     std::filesystem::path path_;
   };
 
@@ -83,6 +105,8 @@ class Storage {
   virtual bool remote() const { return false; }
   // Changes when stamps() does, and is much cheaper. Empty if nothing was ever stored.
   virtual std::string change_mark() const = 0;
+  // By that result of change_mark(). It is given with the first id, and never changes.
+  virtual LibraryId identity(const std::string& mark) const = 0;
   virtual Changes changed_between(const std::optional<std::string>& earlier,
                                   const std::string& later) const = 0;
   virtual Stamps stamps() const = 0;
@@ -118,14 +142,31 @@ class Storage {
   virtual Lecture change(LectureId id, const Draft& draft, const Edit& edit) const = 0;
   virtual Edition remove(LectureId id) const = 0;
   // For a library that was restored: nodes drop what they knew, and take it as it is. Returns the
-  // generation, which is above `known`. No new lecture gets an id up to `taken`.
-  virtual EditionNumber begin_generation(EditionNumber known, LectureId taken) const = 0;
+  // generation, which is above `known`. No new lecture gets an id up to `taken`. `prepare` is
+  // told the generation before any node can see it.
+  EditionNumber begin_generation(EditionNumber known, LectureId taken,
+                                 const std::function<void(EditionNumber)>& prepare = {}) const;
+
+  // From now on it writes only to that cluster's library, gives out none of its ids, and edits no
+  // description that the cluster knows to be old. Call it before the storage is shared.
+  void heed(std::shared_ptr<ClusterKnowledge> cluster) { cluster_ = std::move(cluster); }
+  // Throws unless this is the library of the cluster that it heeds, if any. Every Draft asks.
+  void require_own() const;
 
   // A folder on this machine, for drafts and locks.
   const std::filesystem::path& local_folder() const { return local_folder_; }
 
  protected:
   explicit Storage(std::filesystem::path local_folder) : local_folder_(std::move(local_folder)) {}
+
+  static LibraryId new_identity();
+  // A lower generation than the stored one is left out.
+  virtual void write_generation(EditionNumber generation, LectureId taken) const = 0;
+  // Empty if it heeds no cluster. Throws as require_own() does.
+  Editions ask_cluster() const;
+  // Whether the cluster knows a later description, so that an edit of this one would undo that.
+  static bool is_behind(const Lecture& lecture, const Editions& known, EditionNumber generation);
+  std::runtime_error behind(LectureId id) const;
 
   // The names of the empty files that tell of a lecture once it is removed, and their meaning.
   static std::vector<std::string> removal_notes(const Lecture& lecture);
@@ -134,6 +175,9 @@ class Storage {
 
  private:
   std::filesystem::path local_folder_;
+  std::shared_ptr<ClusterKnowledge> cluster_;
+  // Shared, so that a storage can be copied.
+  std::shared_ptr<std::atomic<LibraryId>> verified_ = std::make_shared<std::atomic<LibraryId>>();
 };
 
 // The id that a file or key of this name stands for, if any.

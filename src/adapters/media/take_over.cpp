@@ -1,12 +1,26 @@
 #include "adapters/media/take_over.h"
 
 namespace convoy::media {
+namespace {
+
+// A course that borrows it already keeps what it has decided, and no take-over shuts anybody out.
+Listing taken_listing(const Lecture& lecture, const std::string& course, const std::string& from) {
+  const Listing old = lecture.listing_in(from);
+  if (!lecture.in_course(course)) return {old.release, old.order};
+  Listing own = lecture.listing_in(course);
+  if (!lecture.listings.contains(course)) own.release = std::min(own.release, old.release);
+  if (own.order == static_cast<double>(lecture.id)) own.order = old.order;
+  return own;
+}
+
+}  // namespace
 
 std::vector<LectureId> lacking_in(const Catalogue& catalogue, const std::string& course,
                                   const std::string& from) {
   std::vector<LectureId> ids;
   for (const auto& [id, lecture] : catalogue.lectures) {
-    if (lecture->in_course(from) && !lecture->in_course(course)) ids.push_back(id);
+    const bool lacks = !lecture->in_course(course) || lecture->owning_course() == from;
+    if (from != course && lecture->in_course(from) && lacks) ids.push_back(id);
   }
   return ids;
 }
@@ -20,10 +34,10 @@ std::vector<Lecture> take_over(const Storage& storage, const Catalogue& catalogu
     taken.push_back(storage.change(id, draft, [&](Lecture& latest) {
       if (latest.revision != catalogue.lectures.at(id)->revision) throw Overtaken(id);
       if (latest.owning_course() == from) latest.owner = course;
-      latest.courses.push_back(course);
+      latest.listings[course] = taken_listing(latest, course, from);
+      if (!course_title.empty()) latest.listings[course].course_title = course_title;
+      if (!latest.in_course(course)) latest.courses.push_back(course);
       std::erase(latest.former_courses, course);
-      latest.listings[course] = latest.listing_in(from);
-      latest.listings[course].course_title = course_title;
     }));
   }
   return taken;

@@ -4,7 +4,7 @@
 
 namespace convoy::media {
 
-// The lectures of one course that another lacks.
+// The lectures of one course that another lacks, or only borrows from it.
 std::vector<LectureId> lacking_in(const Catalogue& catalogue, const std::string& course,
                                   const std::string& from);
 

@@ -385,8 +385,8 @@ bool Client::put_if(const std::string& key, std::string_view bytes,
     if (doubt && (refusal || !present)) break;
     if (!present && tag) return false;
   }
-  if (doubt) throw Undecided(*doubt);
-  throw std::runtime_error("the store refuses a conditional write whose condition holds");
+  // A gateway may have repeated a write that was made, and these reads may lag.
+  throw Undecided(doubt.value_or("the store refuses a conditional write whose condition holds"));
 }
 
 void Client::remove(const std::string& key) const {

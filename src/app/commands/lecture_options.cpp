@@ -1,6 +1,7 @@
 #include "app/commands/lecture_options.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -8,6 +9,8 @@
 #include "adapters/media/description.h"
 #include "adapters/media/disk_library.h"
 #include "app/cli/config_option.h"
+#include "app/commands/cluster_inquiry.h"
+#include "base/config/no_config.h"
 #include "base/core/ownership.h"
 
 namespace convoy::media {
@@ -51,8 +54,16 @@ OpenStorage add_storage_options(CLI::App& app) {
 std::shared_ptr<const Storage> OpenStorage::operator()(Access access) const {
   const Config::Library library = folder->empty() ? config().library : Config::Library{*folder};
   if (library.folder.empty()) throw std::runtime_error("set library.folder, or pass --media");
-  if (access == Access::kWrite) act_as_owner_of(library.folder);
-  return open_storage(library, User::kCommand);
+  if (access != Access::kRead) act_as_owner_of(library.folder);
+  std::shared_ptr<ClusterKnowledge> heeded;
+  try {
+    if (auto settings = access == Access::kWrite ? cluster() : std::nullopt)
+      heeded =
+          std::make_shared<ClusterInquiry>(std::move(*settings), ClusterInquiry::Unheard::kGoOn);
+  } catch (const std::exception& error) {
+    spdlog::warn("{}", error.what());  // Only a change that edges must hear needs the settings.
+  }
+  return open_storage(library, User::kCommand, std::move(heeded));
 }
 
 std::optional<Config> OpenStorage::cluster() const {
@@ -60,10 +71,15 @@ std::optional<Config> OpenStorage::cluster() const {
   try {
     Config found = config();
     const Config::Library& library = found.library;
-    if (library.bucket.empty() && std::filesystem::equivalent(library.folder, *folder))
+    if (library.bucket.empty() && exists(library.folder) && std::filesystem::exists(*folder) &&
+        std::filesystem::equivalent(library.folder, *folder)) {
       return found;
-  } catch (const std::exception&) {
+    }
+  } catch (const NoConfig&) {
     return std::nullopt;  // --media needs no settings.
+  } catch (const std::exception& error) {
+    throw std::runtime_error(
+        fmt::format("cannot tell whether {} is the cluster's library: {}", *folder, error.what()));
   }
   return std::nullopt;
 }

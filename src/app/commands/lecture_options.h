@@ -14,12 +14,13 @@
 
 namespace convoy::media {
 
-enum class Access : std::uint8_t { kRead, kWrite };
+// kWrite needs the cluster's own, current library. kReplace is for what makes it so.
+enum class Access : std::uint8_t { kRead, kWrite, kReplace };
 
 struct OpenStorage {
   std::shared_ptr<const Storage> operator()(Access access) const;
   // The settings of the cluster that serves that library. Nothing for a folder that they do not
-  // name.
+  // name. Throws if there are settings that cannot be read.
   std::optional<Config> cluster() const;
 
   std::shared_ptr<std::string> folder;

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -19,6 +20,7 @@
 #include "app/commands/lecture_options.h"
 #include "app/commands/lectures_copy.h"
 #include "app/commands/lectures_remove.h"
+#include "app/commands/restored_library.h"
 #include "app/commands/tell_edges.h"
 
 namespace convoy::media {
@@ -100,6 +102,9 @@ void write_original(const Storage& storage, const std::optional<Config>& cluster
   if (lecture.original.empty())
     throw std::runtime_error("only a lecture that was uploaded has its original here");
   uploads::Uploads(*objects_of(storage, cluster)).copy_original(lecture.original, options.to);
+  // The operator may remove the lecture next.
+  File(options.to, O_RDONLY).sync();
+  File(std::filesystem::absolute(options.to).parent_path(), O_RDONLY).sync();
   if (std::ranges::count(lecture.sources, Fingerprint::of(options.to).digest) == 0) {
     throw std::runtime_error("the original is damaged; " + options.to + " has what is left of it");
   }
@@ -144,13 +149,6 @@ int change_lecture(const Storage& storage, const std::optional<Config>& cluster,
 bool add_extras_and_copies(const Storage& storage, const Lecture& lecture) {
   const bool lacked = add_extras(storage, lecture);
   return update_copies(storage, lecture) || lacked;
-}
-
-int begin_generation(const Storage& storage, const std::optional<Config>& cluster) {
-  const Highest known = cluster ? highest_in_cluster(*cluster) : Highest();
-  const EditionNumber generation = storage.begin_generation(known.number, known.lecture);
-  std::cerr << fmt::format("Began a new generation: nodes take {} as it is now.\n", storage.name());
-  return !cluster || tell_edges_of_generation(*cluster, generation) ? 0 : kUnconfirmed;
 }
 
 Command::Action define_lectures(CLI::App& app) {
@@ -218,8 +216,8 @@ Command::Action define_lectures(CLI::App& app) {
                                              option->get_name(), command->get_name()));
       }
     }
-    const auto storage =
-        open_storage(save->parsed() || original->parsed() ? Access::kRead : Access::kWrite);
+    const Access to_write = *restored || *copy ? Access::kReplace : Access::kWrite;
+    const auto storage = open_storage(*save || *original ? Access::kRead : to_write);
     if (remove->parsed()) {
       const auto cluster = open_storage.cluster();
       return remove_lecture(*storage, *objects_of(*storage, cluster), cluster, options->id,
@@ -227,7 +225,8 @@ Command::Action define_lectures(CLI::App& app) {
                  ? 0
                  : kUnconfirmed;
     }
-    if (restored->parsed()) return begin_generation(*storage, open_storage.cluster());
+    if (restored->parsed())
+      return take_restored_library(*storage, open_storage.cluster()) ? 0 : kUnconfirmed;
     if (edit->parsed() || replace->parsed()) {
       if (replace->parsed() && request->file.empty()) throw std::runtime_error("name a file");
       return change_lecture(*storage, open_storage.cluster(), *request, *options);

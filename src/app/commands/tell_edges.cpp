@@ -15,6 +15,7 @@ namespace {
 
 // An edge that has lost its director, or whose store is silent, takes a few seconds.
 constexpr Duration kPatience = 10s;
+constexpr std::string_view kOrders = "/v1/admin/editions/";
 
 using Edges = std::map<std::string, Address>;  // Where to knock, by their names.
 
@@ -51,18 +52,34 @@ Edges configured_edges(const Config& config) {
   return edges;
 }
 
+// Settings with no tables for their nodes still list the edges, though not by name.
+Edges listed_edges(const Config& config) {
+  Edges edges = configured_edges(config);
+  if (!edges.empty()) return edges;
+  for (const Address& address : config.cluster.edges) edges[address] = address;
+  return edges;
+}
+
+std::string closing_order(LectureId id, const Edition& edition) {
+  if (edition.removed) return fmt::format("{}{}/removes/{}", kOrders, edition.closed, id);
+  // A replacement is a closing, so the recording is still that of the last closing.
+  return fmt::format("{}{}/closes/{}/{}", kOrders, edition.closed, id, edition.recording);
+}
+
 // Repeats the order, as the director may change. Returns the edges that have not confirmed it.
 std::vector<std::string> give_order(const Config& config, const std::string& order) {
   AdminClient client(config);
   for (const auto deadline = std::chrono::steady_clock::now() + kPatience;;) {
-    const nlohmann::json answer = client.call("PUT", "/v1/admin/editions/" + order);
+    const nlohmann::json answer = client.call("PUT", order);
     std::vector<std::string> unaware;
     Edges down = configured_edges(config);  // A new director may never have heard of them.
     for (const nlohmann::json& name : answer.at("others")) down.erase(name.get<std::string>());
     for (const nlohmann::json& edge : answer.at("unaware")) {
       const std::string name = edge.at("name");
       if (edge.at("state") == "down") {
-        down[name] = door_of(edge.at("admin_address"), edge.at("address"));
+        const Address door = door_of(edge.at("admin_address"), edge.at("address"));
+        // A way through the proxy is never refused.
+        if (door.find('/') == Address::npos || !down.contains(name)) down[name] = door;
       } else {
         down.erase(name);
         unaware.push_back(name);
@@ -80,7 +97,7 @@ bool tell_edges(const Config& config, const std::string& order) {
   std::vector<std::string> unaware;
   try {
     const bool directed = has_director(config);
-    unaware = directed ? give_order(config, order) : running(configured_edges(config));
+    unaware = directed ? give_order(config, order) : running(listed_edges(config));
     if (!directed && !configured_directors(config).empty()) {
       fmt::print(stderr, "No director is running, so no edge was told.\n");
     }
@@ -105,19 +122,15 @@ bool has_director(const Config& config) {
 }
 
 bool tell_edges_of_closing(const Config& config, LectureId id, const Edition& edition) {
-  if (edition.removed) return tell_edges(config, fmt::format("{}/removes/{}", edition.closed, id));
-  // A replacement is a closing, so the recording is still that of the last closing.
-  return tell_edges(config, fmt::format("{}/closes/{}/{}", edition.closed, id, edition.recording));
+  return tell_edges(config, closing_order(id, edition));
 }
 
-bool tell_edges_of_generation(const Config& config, EditionNumber generation) {
-  return tell_edges(config, fmt::format("{}/generation", generation));
+bool tell_edges_of_generation(const Config& config, EditionNumber generation, LibraryId library) {
+  return tell_edges(config, fmt::format("{}{}/generation/{}", kOrders, generation, library));
 }
 
-Highest highest_in_cluster(const Config& config) {
-  if (!has_director(config)) return {};
-  const nlohmann::json answer = AdminClient(config).call("GET", "/v1/admin/editions");
-  return {answer.at("highest"), answer.at("highest_lecture")};
+void announce_closing(const Config& config, LectureId id, const Edition& edition) {
+  AdminClient(config).call("PUT", closing_order(id, edition));
 }
 
 }  // namespace convoy

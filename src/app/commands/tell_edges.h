@@ -15,13 +15,10 @@ bool has_director(const Config& config);
 // Each waits until every running edge goes by that edition. Otherwise it names the others on
 // standard error, and returns false.
 bool tell_edges_of_closing(const Config& config, LectureId id, const Edition& edition);
-bool tell_edges_of_generation(const Config& config, EditionNumber generation);
+// It also makes that library the cluster's.
+bool tell_edges_of_generation(const Config& config, EditionNumber generation, LibraryId library);
 
-// Among the editions that the cluster keeps. 0 if no director runs.
-struct Highest {
-  EditionNumber number = 0;
-  LectureId lecture = 0;
-};
-Highest highest_in_cluster(const Config& config);
+// Waits for no edge. Throws if no director takes it.
+void announce_closing(const Config& config, LectureId id, const Edition& edition);
 
 }  // namespace convoy

@@ -155,15 +155,14 @@ class EdgeService final : public Service {
     if (member_.turned_away()) return kTurnedAwayObstacle;
     if (member_.stranded()) return "cut off from the position store";
     if (member_.router().edges().empty()) return "waiting for the map";
-    if (edge_.stats().stream_servers == 0) return "waiting for a stream server";
     if (auto trouble = library_.obstacle()) return trouble;
+    if (edge_.stats().stream_servers == 0) return "waiting for a stream server";
     if (proxy_.unlisted()) return "the proxy does not list it: write the proxy's settings again";
     if (member_.draining()) return kDrainingObstacle;
     return std::nullopt;
   }
 
   void describe(Condition& condition) override {
-    library_.rely_on_others(!watches_library());
     if (edge_.viewers() > 0) proxy_.note_visitor();
     condition.trouble = lti_.clocks_differ()
                             ? "refuses launches, as its clock differs from the platform's"
@@ -248,16 +247,6 @@ class EdgeService final : public Service {
   }
 
  private:
-  // The first few edges of each zone do, and tell the other nodes through the director.
-  bool watches_library() const {
-    constexpr int kWatchers = 3;
-    const auto& edges = member_.router().edges();
-    return !member_.joined() ||
-           std::ranges::count_if(edges, [this](const NodeInfo& edge) {
-             return edge.zone == context_.addresses.zone && edge.name < context_.name;
-           }) < kWatchers;
-  }
-
   void serve_viewer(const net::HttpRequest& request, const net::HttpReply& reply) {
     proxy_.note_visitor();
     if (api_.handle(net::EventLoop::now(), request, reply)) return;

@@ -39,12 +39,13 @@ class StreamService final : public Service {
   }
 
   void describe(Condition& condition) override {
-    library_.rely_on_others(member_.joined());
     condition.trouble = library_.trouble().value_or("");
     condition.has_lectures = !library_.empty();
   }
 
   std::uint64_t load() override { return server_.stats().streams; }
+
+  LinkHandler* admin_links() override { return &member_.witness(); }
 
   bool begin_drain() override {
     member_.drain_self();

@@ -46,6 +46,7 @@ void Converter::work(const std::stop_token& stop) {
   bool failing = false;
   while (!stop.stop_requested()) {
     try {
+      storage_.require_own();
       const auto upload = claim_next();
       failing = false;
       if (upload) {

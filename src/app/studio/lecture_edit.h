@@ -35,6 +35,8 @@ struct LectureEdit {
   std::optional<media::Trim> trim;  // Empty for none. Its start moves on to a key frame.
   std::optional<bool> removed;
 
+  // Whether it can shut a student out.
+  bool may_close() const { return release || unlink || trim || removed || downloads == false; }
   // `now` is in seconds since 1970.
   void apply(media::Lecture& lecture, const std::string& course, std::int64_t now) const;
 };

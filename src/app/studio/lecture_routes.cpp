@@ -35,13 +35,11 @@ std::string key_picture(const Storage& storage, const media::Lecture& lecture) {
   return std::string(payload.substr(sound_bytes));
 }
 
-// Any edit that comes after the check fails the conditional write, and it is then made again.
-media::Lecture change_for(const Call& call, const Storage& storage, LectureId id,
-                          const Storage::Draft& draft, const Storage::Edit& edit) {
-  return storage.change(id, draft, [&](media::Lecture& latest) {
-    edit(latest);  // First, as it judges the caller's right.
-    call.require_revision(latest.revision);
-  });
+// Call it within the change, after judging the caller's right. Any edit that comes after the check
+// then fails the conditional write. A request whose answer was lost is repeated with its old
+// revision, and undoes nothing if the lecture is already as it asks.
+void require_revision(const Call& call, const media::Lecture& latest, bool already_so) {
+  if (!already_so || call.parameter("revision").empty()) call.require_revision(latest.revision);
 }
 
 }  // namespace
@@ -71,19 +69,21 @@ net::HttpResponse LectureRoutes::serve(const Call& call, const std::string& cour
       or_invalid([&] { return media::checked_language(call.parameter("language")); });
   if (method == "PUT") return put_captions(call, course, old, language);
   const auto track = std::ranges::find(old.captions, language, &CaptionTrack::language);
-  if (track == old.captions.end())
+  const bool repeated =
+      method == "DELETE" && call.parameter("revision") != std::to_string(old.revision);
+  if (track == old.captions.end() && !repeated)
     throw Refusal(404, "not_found", "it has no captions in that language");
   if (method == "GET") {
     return {.content_type = "text/vtt; charset=utf-8",
             .body = storage_.read(*id, whole_file(*track))};
   }
   if (method != "DELETE") throw no_such_route();
-  const Lecture changed =
-      change_for(call, storage_, *id, Storage::Draft(storage_), [&](Lecture& latest) {
-        require_owned(latest, course);
-        std::erase_if(latest.captions,
-                      [&](const CaptionTrack& one) { return one.language == language; });
-      });
+  const Lecture changed = storage_.change(*id, Storage::Draft(storage_), [&](Lecture& latest) {
+    require_owned(latest, course);
+    const auto erased = std::erase_if(
+        latest.captions, [&](const CaptionTrack& one) { return one.language == language; });
+    require_revision(call, latest, erased == 0);
+  });
   return json_response(describe_to_teacher(changed, course));
 }
 
@@ -93,11 +93,19 @@ net::HttpResponse LectureRoutes::edit(const Call& call, const std::string& cours
   const auto asked = LectureEdit::read(json::parse(call.whole_body(kLongestEdit), nullptr, false));
   const std::string course_title = media::as_title(call.parameter("course_title"));
   const Storage::Draft draft(storage_);
+  // A repeated edit closes nothing anew, but must wait as the first did.
+  const auto confirmed = [&](const Edition& edition) {
+    return !asked.may_close() || edition.closed == 0 || enforce_(old.id, edition);
+  };
+  if (asked.unlink && !old.in_course(course) && std::ranges::count(old.former_courses, course) != 0)
+    return json_response({{"id", old.id}, {"confirmed", confirmed(old.edition)}});
   Lecture expected = old;
   asked.apply(expected, course, std::time(nullptr));
   const std::string poster = asked.trim ? make_poster(expected, draft) : "";
-  const Lecture changed = change_for(call, storage_, old.id, draft, [&](Lecture& latest) {
+  const Lecture changed = storage_.change(old.id, draft, [&](Lecture& latest) {
+    const std::string before = encode(latest);
     asked.apply(latest, course, std::time(nullptr));
+    require_revision(call, latest, encode(latest) == before);
     if (!asked.unlink && !course_title.empty())
       latest.own_listing(course).course_title = course_title;
     if (!asked.trim) return;
@@ -107,8 +115,7 @@ net::HttpResponse LectureRoutes::edit(const Call& call, const std::string& cours
     fit_captions_to_trim(latest, storage_, draft);
   });
   json answer = describe_to_teacher(changed, course);
-  answer["confirmed"] =
-      changed.edition.closed == old.edition.closed || enforce_(old.id, changed.edition);
+  answer["confirmed"] = confirmed(changed.edition);
   return json_response(answer);
 }
 
@@ -138,9 +145,13 @@ net::HttpResponse LectureRoutes::put_captions(const Call& call, const std::strin
   }
   const Storage::Draft draft(storage_);
   const CaptionTrack track{language, media::write_captions(draft.path(), text)};
-  const Lecture changed = change_for(call, storage_, old.id, draft, [&](Lecture& latest) {
+  const Lecture changed = storage_.change(old.id, draft, [&](Lecture& latest) {
     require_owned(latest, course);
     const auto same = std::ranges::find(latest.captions, language, &CaptionTrack::language);
+    const bool stale = call.parameter("revision") != std::to_string(latest.revision);
+    require_revision(
+        call, latest,
+        stale && same != latest.captions.end() && storage_.read(old.id, whole_file(*same)) == text);
     (same == latest.captions.end() ? latest.captions.emplace_back() : *same) = track;
     fit_captions_to_trim(latest, storage_, draft);
   });

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/media/disk_library.h"
+#include "app/commands/cluster_inquiry.h"
 #include "app/site/token_refusal.h"
 #include "app/studio/disk_room.h"
 #include "app/studio/rest.h"
@@ -11,11 +12,14 @@ namespace convoy::studio {
 namespace {
 
 constexpr Duration kSweepEvery = 10s;
+constexpr Duration kAwaitLibraryEvery = 250ms;
 
 std::shared_ptr<const media::Storage> library_of(const Config& config) {
   if (config.library.folder.empty()) throw std::runtime_error("the config needs library.folder");
   if (!config.library.bucket.empty()) std::filesystem::create_directories(config.library.folder);
-  return media::open_storage(config.library, media::User::kCommand);
+  return media::open_storage(
+      config.library, media::User::kCommand,
+      std::make_shared<ClusterInquiry>(config, ClusterInquiry::Unheard::kRefuse));
 }
 
 net::HttpResponse refuse_bearer(const TokenFault& fault) {
@@ -64,6 +68,7 @@ net::HttpResponse Studio::answer(const net::HttpRequest& request, Body& body) tr
   const auto* grant = std::get_if<Grant>(&verdict);
   if (grant == nullptr) return refuse_bearer(std::get<TokenFault>(verdict));
   if (!grant->teacher) return refuse({403, "not_teacher", "the token is not a teacher's"});
+  storage_->require_own();
   tend_spare_file(storage_->local_folder());
   const auto require_sign_in = [&] {
     cluster_.hear_sign_outs();
@@ -105,9 +110,13 @@ std::optional<std::string> Studio::trouble() const {
 
 void Studio::keep_sweeping(const std::stop_token& stop) {
   int sweeps = 0;
+  Duration pause{};
   do {
     std::optional<std::string> trouble;
     try {
+      pause = kAwaitLibraryEvery;
+      storage_->require_own();
+      pause = kSweepEvery;
       sweep_.run();
       tend_spare_file(storage_->local_folder());
       if (sweeps++ % (1h / kSweepEvery) == 0) visits_.forget_expired();
@@ -118,7 +127,7 @@ void Studio::keep_sweeping(const std::stop_token& stop) {
     }
     const std::scoped_lock lock(mutex_);
     trouble_ = std::move(trouble);
-  } while (rest(stop, kSweepEvery));
+  } while (rest(stop, pause));
 }
 
 }  // namespace convoy::studio

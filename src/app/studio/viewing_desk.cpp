@@ -27,12 +27,12 @@ ViewingDesk::ViewingDesk(const media::Storage& storage, const uploads::Objects& 
       clerk_(std::bind_front(&ViewingDesk::keep_filing, this)) {}
 
 viewings::Answer ViewingDesk::answer(const viewings::Question& question) const try {
+  storage_.require_own();  // One that is not mounted would seem to hold nothing.
   if (question.has_batch()) {
     require_disk_room(storage_.local_folder());
     archive_.receive(question.batch(), std::time(nullptr));
     return {};
   }
-  // It throws for a library that is not mounted, which would seem to hold nothing.
   const auto catalogue = shelves_.look();
   for (const std::uint64_t student : question.erase()) {
     archive_.erase(student, std::time(nullptr));
@@ -76,6 +76,7 @@ void ViewingDesk::keep_filing(const std::stop_token& stop) {
     Time began = monotonic_now();
     bool more = false;
     try {
+      storage_.require_own();
       if (monotonic_now() >= next_forgetting) {
         next_forgetting = monotonic_now() + 1h;
         tidy();

@@ -12,6 +12,8 @@
 #include <sstream>
 #include <stdexcept>
 
+#include "base/config/no_config.h"
+
 namespace convoy {
 namespace {
 
@@ -456,8 +458,7 @@ fs::path find_config() {
   for (const fs::path folder : {kLocalFolder, "/etc/convoy"}) {
     if (fs::exists(folder / kConfigFileName)) return folder / kConfigFileName;
   }
-  throw std::runtime_error(
-      "found no cluster: run `convoy up` in this folder, or name a file with --config");
+  throw NoConfig();
 }
 
 Config load_config(const fs::path& file) {

@@ -35,6 +35,16 @@ bool Edition::merge(const Edition& other, EditionNumber generation) {
 
 Editions Editions::merge(const Editions& other) {
   Editions news;
+  if (!agrees_with(other.library)) {
+    if (other.adopted <= adopted) return news;
+    forget_library();
+  }
+  if (other.library != 0 && (library == 0 || other.adopted > adopted)) {
+    news.library = library = other.library;
+    adopted = other.adopted;
+  }
+  if (other.highest_lecture > highest_lecture)
+    news.highest_lecture = highest_lecture = other.highest_lecture;
   if (other.generation > generation) {
     news.generation = generation = other.generation;
     for (auto& [id, edition] : lectures) edition.merge({}, generation);
@@ -44,7 +54,14 @@ Editions Editions::merge(const Editions& other) {
   }
   trim();
   std::erase_if(news.lectures, [&](const auto& entry) { return !lectures.contains(entry.first); });
+  if (news.empty()) return news;
+  news.library = library;
+  news.adopted = adopted;
   return news;
+}
+
+LectureId Editions::last_lecture() const {
+  return std::max(highest_lecture, lectures.empty() ? 0 : lectures.rbegin()->first);
 }
 
 void Editions::trim() {

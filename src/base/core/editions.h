@@ -13,6 +13,11 @@ namespace convoy {
 // A description's is above that of the one that it replaced. 0 has no place in the order.
 using EditionNumber = std::uint64_t;
 
+// Tells a library, with its copies and backups, from every other. 0 if it is empty or not known.
+using LibraryId = std::uint64_t;
+// Begins the reason why a node with another library is not ready.
+inline constexpr const char* kForeignLibraryObstacle = "not this cluster's library";
+
 struct Edition {
   EditionNumber number = 0;
   // Of the last change that shut somebody out. No description below it may be served.
@@ -30,17 +35,28 @@ struct Edition {
 struct Editions {
   // Of each of the two kinds, so that no number of harmless changes pushes a closing out.
   static constexpr std::size_t kKept = 500;
+  static constexpr EditionNumber kSettled = 1;
 
   // Where the order began anew, after the library was restored. Lower numbers count as 0.
   EditionNumber generation = 0;
   std::map<LectureId, Edition> lectures;
+  LibraryId library = 0;  // Whose they are.
+  // How surely that is the cluster's: 0 if a node has merely read it, kSettled once a director goes
+  // by it, or else the generation at which an operator put it in another's place.
+  EditionNumber adopted = 0;
+  // It outlasts generations and libraries, as tokens and places do. Read it through last_lecture().
+  LectureId highest_lecture = 0;
 
-  // Returns what was new here, and is kept.
+  // Returns what was new here, and is kept. Of two libraries, the one that was adopted later stays.
   Editions merge(const Editions& other);
+  bool agrees_with(LibraryId other) const { return library == 0 || other == 0 || library == other; }
+  void forget_library() { *this = {.highest_lecture = adopted == 0 ? 0 : last_lecture()}; }
+  // No new lecture may have an id up to this.
+  LectureId last_lecture() const;
   // Leaves only those that are kept.
   void trim();
   EditionNumber highest() const;
-  bool empty() const { return generation == 0 && lectures.empty(); }
+  bool empty() const { return *this == Editions(); }
   bool operator==(const Editions&) const = default;
 };
 

@@ -64,6 +64,21 @@ bool File::lock(int operation) const {
   return false;
 }
 
+void File::mark_in_use() const {
+  struct flock whole {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET
+  };
+  if (::fcntl(descriptor_, F_OFD_SETLK, &whole) != 0) fail("lock");
+}
+
+bool File::used_by_others() const {
+  struct flock whole {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  if (::fcntl(descriptor_, F_OFD_GETLK, &whole) != 0) fail("lock");
+  return whole.l_type != F_UNLCK;
+}
+
 void File::fail(const char* action) const {
   const int error = errno;
   throw std::system_error(error, std::generic_category(),

@@ -29,6 +29,10 @@ class File {
   void sync() const;
   // `operation` as for flock(2). False if it has LOCK_NB and somebody else holds the lock.
   bool lock(int operation) const;
+  // Marks it as in use until this is closed, and tells whether it is so marked through another
+  // File, in any process. Neither waits for anybody.
+  void mark_in_use() const;
+  bool used_by_others() const;
 
  private:
   [[noreturn]] void fail(const char* action) const;

@@ -38,13 +38,17 @@ struct Grant {
   bool allows(LectureId lecture, const std::vector<std::string>& its_courses) const {
     return names(lecture) || std::ranges::find_first_of(courses, its_courses) != courses.end();
   }
-  // Whether a lecture that it allows has been released to its bearer.
+  // Whether a lecture that it allows has been released to its bearer. For one who is in some of its
+  // courses only those count, even if the token also names it.
   bool finds_open(LectureId lecture, const LectureInfo& info) const {
-    const auto open_in = [&](const std::string& course) {
-      return std::ranges::count(info.courses, course) != 0 &&
-             std::ranges::count(info.closed_courses, course) == 0;
+    const auto has_it = [&](const std::string& course) {
+      return std::ranges::count(info.courses, course) != 0;
     };
-    return preview || (info.released && (names(lecture) || std::ranges::any_of(courses, open_in)));
+    const auto open_in = [&](const std::string& course) {
+      return has_it(course) && std::ranges::count(info.closed_courses, course) == 0;
+    };
+    const bool by_name = names(lecture) && std::ranges::none_of(courses, has_it);
+    return preview || (info.released && (by_name || std::ranges::any_of(courses, open_in)));
   }
   bool teaches(const std::string& course) const {
     return teacher && std::ranges::count(courses, course) != 0;

@@ -273,6 +273,9 @@ std::optional<LoadReport> decode(const Report& message) {
 Editions encode(const convoy::Editions& editions) {
   Editions message;
   message.set_generation(editions.generation);
+  message.set_library(editions.library);
+  message.set_adopted(editions.adopted);
+  message.set_highest_lecture(editions.highest_lecture);
   for (const auto& [id, edition] : editions.lectures) {
     Edition& entry = *message.add_lectures();
     entry.set_lecture(id);
@@ -285,7 +288,10 @@ Editions encode(const convoy::Editions& editions) {
 }
 
 convoy::Editions decode(const Editions& message) {
-  convoy::Editions editions{.generation = message.generation()};
+  convoy::Editions editions{.generation = message.generation(),
+                            .library = message.library(),
+                            .adopted = message.adopted(),
+                            .highest_lecture = message.highest_lecture()};
   for (const Edition& entry : message.lectures()) {
     editions.lectures[entry.lecture()] = {entry.number(), entry.closed(), entry.removed(),
                                           entry.recording()};

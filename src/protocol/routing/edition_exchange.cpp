@@ -11,28 +11,36 @@ void EditionExchange::begin_link() { unsent_.reset(); }
 bool EditionExchange::hear(const control::ToMember& message) {
   Editions heard = control::decode(message.editions());
   if (message.has_editions()) {
+    if (!known_.agrees_with(heard.library) && heard.adopted >= known_.adopted) {
+      known_.forget_library();  // The director settles a tie.
+      librarys_.reset();
+    }
     known_.merge(heard);
     receipt_ = message.editions().receipt();
-    if (library_ != nullptr && !waiting_) library_->learn(heard, receipt_);
+    if (library_ != nullptr && !waiting_ && known_.agrees_with(heard.library))
+      library_->learn(heard, receipt_);
   }
   if (message.has_standing()) stop_waiting();
   if (!unsent_) unsent_ = heard.merge(known_);
   return !unsent_->empty();
 }
 
-void EditionExchange::stop_waiting() {
+void EditionExchange::stop_waiting(const Editions& others) {
+  if (!others.empty()) known_.merge(others);
   if (std::exchange(waiting_, false) && library_ != nullptr) library_->learn(known_, receipt_);
 }
 
+void EditionExchange::consult_library() {
+  auto latest = library_ == nullptr ? nullptr : library_->editions();
+  if (latest == librarys_) return;
+  librarys_ = std::move(latest);
+  const Editions news = known_.merge(*librarys_);
+  if (unsent_) unsent_->merge(news);
+}
+
 void EditionExchange::add_to(control::ToDirector& message) {
-  if (library_ != nullptr) {
-    message.set_learned(library_->learned());
-    if (auto latest = library_->editions(); latest != librarys_) {
-      librarys_ = std::move(latest);
-      const Editions news = known_.merge(*librarys_);
-      if (unsent_) unsent_->merge(news);
-    }
-  }
+  if (library_ != nullptr) message.set_learned(library_->learned());
+  consult_library();
   if (unsent_ && !unsent_->empty()) {
     *message.mutable_editions() = control::encode(std::exchange(*unsent_, {}));
   }

@@ -24,9 +24,12 @@ class EditionExchange {
   void begin_link();
   // Takes every message of the director's after its greeting. True if the director lacks something.
   bool hear(const control::ToMember& message);
-  // Lets the library go by what is known here. The director's first standing does so too, since by
-  // then it has heard from the others.
-  void stop_waiting();
+  // Lets the library go by what is known here, and what `others` know. The director's first
+  // standing does so too, since by then it has heard from them.
+  void stop_waiting(const Editions& others = {});
+  bool waiting() const { return waiting_; }
+  // Takes in what the library has read.
+  void consult_library();
   void add_to(control::ToDirector& message);
 
  private:

@@ -156,8 +156,46 @@ bool Member::others_have_room() const {
 }
 
 Time Member::poll(Time now) {
-  const Time next = consult_witnesses(now);
-  return std::min(next, tend_link(now));
+  return std::min({consult_witnesses(now), tend_link(now), learn_without_director(now)});
+}
+
+// An edge may have been down at a closing, so its own disk is not enough.
+Time Member::learn_without_director(Time now) {
+  if (source_.library == nullptr || !editions_.waiting()) {
+    inquiry_.hang_up();
+    return kNever;
+  }
+  const bool asks = config_.self.role == NodeRole::kEdge;
+  const Duration head_start = asks ? EditionInquiry::kPatience : Duration();
+  const Time due = std::max(inquiry_ends_, first_poll_ + control::kTimeToFindDirector - head_start);
+  if (now < due) return due;
+  inquiry_.hang_up();
+  if (!asks || inquiry_.heard()) {
+    editions_.stop_waiting(inquiry_.heard().value_or(Editions()));
+    return kNever;
+  }
+  std::vector<Address> others;
+  for (const auto& [name, node] : config_.memory.map.nodes) {
+    if (name != config_.self.name &&
+        (node.role == NodeRole::kEdge || node.role == NodeRole::kStream))
+      others.push_back(node.admin_address + std::string(kNodeLinkPath));
+  }
+  std::ranges::shuffle(others, random_);
+  others.resize(std::min(others.size(), EditionInquiry::kMostAsked));
+  inquiry_.ask(others);
+  return inquiry_ends_ = now + EditionInquiry::kPatience;
+}
+
+void Member::Questions::on_message(Time now, LinkId link, Encoding encoding,
+                                   std::string_view message) {
+  if (!EditionInquiry::is_question(message)) {
+    if (!member.source_.store_reached) return member.network_.close(link);
+    return member.witnesses_.on_message(now, link, encoding, message);
+  }
+  EditionExchange& editions = member.editions_;
+  editions.consult_library();
+  if (editions.waiting() && editions.known().empty()) return member.network_.close(link);
+  member.network_.send(link, Encoding::kBinary, EditionInquiry::answer(editions.known()));
 }
 
 Time Member::consult_witnesses(Time now) {
@@ -188,7 +226,6 @@ Time Member::consult_witnesses(Time now) {
 Time Member::tend_link(Time now) {
   if (link_ != 0 && now >= last_heard_ + control::kLongestWait) give_up_link(now);
   first_poll_ = std::min(first_poll_, now);
-  if (!joined_ && now >= first_poll_ + control::kTimeToFindDirector) editions_.stop_waiting();
   if (link_ == 0) return std::min(call_directors(now), recall_map(now));
   const Time deadline = last_heard_ + control::kSilenceLimit;
   if (now >= deadline) {

@@ -9,6 +9,7 @@
 #include "protocol/routing/condition.h"
 #include "protocol/routing/edge_directory.h"
 #include "protocol/routing/edition_exchange.h"
+#include "protocol/routing/edition_inquiry.h"
 #include "protocol/routing/load_report.h"
 #include "protocol/routing/member_memory.h"
 #include "protocol/routing/router.h"
@@ -68,8 +69,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   // Nodes that may reach the store when this edge does not: its stream servers and other edges in
   // turn, as either may be cut off with it. One may be listed more than once.
   std::vector<Address> relays() const;
-  // For the links on which other edges ask this one about the store.
-  LinkHandler& witness() { return witnesses_; }
+  // For the links on which others ask this node about the library, or an edge about the store.
+  LinkHandler& witness() { return questions_; }
 
   std::uint64_t revision() const override { return revision_; }
   std::uint64_t route_revision(const RouteKey& group) const override;
@@ -125,10 +126,19 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
     Time redial{};
   };
 
+  struct Questions final : LinkHandler {
+    explicit Questions(Member& asked) : member(asked) {}
+    void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
+    void on_close(Time now, LinkId link) override { member.witnesses_.on_close(now, link); }
+
+    Member& member;
+  };
+
   bool has_refuge() const;
   bool drain_ordered() const { return drain_ordered_.value_or(config_.memory.drain_ordered); }
   Time consult_witnesses(Time now);
   Time tend_link(Time now);
+  Time learn_without_director(Time now);
   Time recall_map(Time now);
   void remember(Time now);
   Time call_directors(Time now);
@@ -148,6 +158,9 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   MemberConfig config_;
   LoadSource source_;
   EditionExchange editions_;
+  EditionInquiry inquiry_{network_};
+  Time inquiry_ends_{};
+  Questions questions_{*this};
   Random random_;
   Router router_;
   Witnesses witnesses_{network_, config_.self, router_.map(), source_.store_reached};

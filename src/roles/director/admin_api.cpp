@@ -172,13 +172,12 @@ AdminResponse serve_forgetting(const Director& director, Leader& leader, const N
   return respond(200, {{"order_kept", director.has_forgotten(name)}});
 }
 
-// An edge that is down may only be cut off from here, and serve on.
+// An edge that is down may only be cut off from here, and serve on, even if it is draining.
 json describe_unaware_edges(Leader& leader, Time now, std::uint64_t receipt) {
   json edges{{"unaware", json::array()}, {"others", json::array()}};
   for (const auto& [name, node] : leader.roster().entries()) {
     if (node.info.role != NodeRole::kEdge) continue;
-    const bool retired = !node.alive && (node.leaving || node.drain_ordered);
-    if (retired || leader.has_learned(node, receipt)) {
+    if (leader.has_learned(node, receipt)) {
       edges["others"].push_back(name);
     } else {
       edges["unaware"].push_back(describe_node(leader.health(), now, node));
@@ -188,20 +187,22 @@ json describe_unaware_edges(Leader& leader, Time now, std::uint64_t receipt) {
 }
 
 json describe_editions(const Editions& known) {
-  return {{"highest", known.highest()},
-          {"highest_lecture", known.lectures.empty() ? 0 : known.lectures.rbegin()->first}};
+  return {{"highest", known.highest()}, {"highest_lecture", known.last_lecture()}};
 }
 
-// The order is NUMBER/generation, NUMBER/closes/LECTURE[/RECORDING] or NUMBER/removes/LECTURE.
+// The order is NUMBER/generation[/LIBRARY], NUMBER/closes/LECTURE[/RECORDING] or
+// NUMBER/removes/LECTURE.
 AdminResponse serve_edition(Leader& leader, Time now, const std::string& order) {
   const std::vector<std::string> words = absl::StrSplit(order, '/');
   EditionNumber number = 0;
   LectureId lecture = 0;
+  LibraryId library = 0;
   std::uint32_t recording = 0;
   std::optional<std::uint64_t> receipt;
   if (!absl::SimpleAtoi(words[0], &number) || number == 0) return fail(404, "no such path");
-  if (words.size() == 2 && words[1] == "generation") {
-    receipt = leader.editions().announce_generation(number);
+  if ((words.size() == 2 || (words.size() == 3 && absl::SimpleAtoi(words[2], &library))) &&
+      words[1] == "generation") {
+    receipt = leader.editions().announce_generation(number, library);
   } else if ((words.size() == 3 || (words.size() == 4 && absl::SimpleAtoi(words[3], &recording))) &&
              (words[1] == "closes" || words[1] == "removes") &&
              absl::SimpleAtoi(words[2], &lecture)) {

@@ -13,6 +13,11 @@ void EditionRelay::take(const Editions& editions) {
   if (const Editions news = known_.merge(editions); !news.empty()) pass_on(news);
 }
 
+void EditionRelay::settle() {
+  if (known_.library != 0 && known_.adopted == 0)
+    take({.library = known_.library, .adopted = Editions::kSettled});
+}
+
 std::optional<std::uint64_t> EditionRelay::announce(LectureId id, const Edition& closing) {
   const auto found = known_.lectures.find(id);
   const Edition known = found == known_.lectures.end() ? Edition() : found->second;
@@ -23,8 +28,9 @@ std::optional<std::uint64_t> EditionRelay::announce(LectureId id, const Edition&
   return announce({.lectures = {{id, closing}}});
 }
 
-std::uint64_t EditionRelay::announce_generation(EditionNumber generation) {
-  return announce({.generation = generation});
+std::uint64_t EditionRelay::announce_generation(EditionNumber generation, LibraryId library) {
+  const EditionNumber adopted = known_.agrees_with(library) ? known_.adopted : generation;
+  return announce({.generation = generation, .library = library, .adopted = adopted});
 }
 
 // It is sent even if it is too old to be kept here.

@@ -23,11 +23,15 @@ class EditionRelay {
   // For a member that has said hello. Null if there are none.
   const Bytes& all();
   void take(const Editions& editions);
+  // Makes the library that it has heard of the cluster's. Members must have had time to name one
+  // that they remember.
+  void settle();
 
   // A command's word, which it may repeat. Returns the receipt of those who have heard it. Nothing
   // if the cluster knows an edition that cannot have come from this one, as after a restore.
   std::optional<std::uint64_t> announce(LectureId id, const Edition& closing);
-  std::uint64_t announce_generation(EditionNumber generation);
+  // Any `library` but 0 becomes the cluster's.
+  std::uint64_t announce_generation(EditionNumber generation, LibraryId library);
   bool covers(std::uint64_t learned, std::uint64_t receipt) const {
     return learned >= receipt && learned <= receipt_;
   }

@@ -6,6 +6,7 @@
 
 #include "base/core/invariant.h"
 #include "protocol/routing/control_link.h"
+#include "protocol/routing/edition_inquiry.h"
 #include "roles/director/rounds.h"
 
 namespace convoy {
@@ -68,6 +69,7 @@ void Leader::drop(Time now, LinkId link) {
 void Leader::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
   const auto peer = peers_.find(link);
   if (peer == peers_.end()) return;
+  if (EditionInquiry::is_question(message)) return answer_inquiry(now, link);
   control::ToDirector parsed;
   if (parsed.ParseFromArray(message.data(), static_cast<int>(message.size())) &&
       take(now, link, peer->second, parsed)) {
@@ -91,6 +93,7 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
     clock_offset_ = Duration(message.clock_us()) - now.time_since_epoch();
   }
   if (!message.has_report()) return true;
+  peer.reported = true;
   const control::Condition& condition = message.condition();
   Condition heard{condition.obstacle(), condition.shard(),     condition.shards(),
                   condition.trouble(),  condition.locks_out(), condition.keyless()};
@@ -193,6 +196,17 @@ void Leader::publish(const MapDelta& delta) {
   }
 }
 
+// That there is no library yet is known only once a node that reads it has reported.
+void Leader::answer_inquiry(Time now, LinkId link) {
+  const bool informed =
+      editions_.known().library != 0 || std::ranges::any_of(peers_, [](const auto& entry) {
+        const Peer& peer = entry.second;
+        return peer.reported && (peer.role == NodeRole::kEdge || peer.role == NodeRole::kStream);
+      });
+  if (!taken_over_ || !informed) return drop(now, link);
+  network_.send(link, Encoding::kBinary, EditionInquiry::answer(editions_.known()));
+}
+
 void Leader::send_editions(const Bytes& bytes) {
   for (const auto& [link, peer] : peers_) {
     if (peer.gets_editions()) network_.send(link, Encoding::kBinary, bytes);
@@ -222,6 +236,7 @@ void Leader::tick(Time now) {
   if (!taken_over_ && now >= takeover_) take_over(now);
   if (!taken_over_) return;
 
+  editions_.settle();
   for (const LinkId link : roster_.expire(now)) {
     network_.close(link);
     peers_.erase(link);

@@ -51,6 +51,7 @@ class Leader : public LinkHandler {
     Time opened{};
     NodeName name;  // Empty until its hello.
     NodeRole role = NodeRole::kEdge;
+    bool reported = false;
     bool welcomed = false;
     std::uint64_t learned = 0;
 
@@ -65,6 +66,7 @@ class Leader : public LinkHandler {
   void answer(Time now, LinkId link, Peer& peer);
   const Bytes& encoded_map();
   void publish(const MapDelta& delta);
+  void answer_inquiry(Time now, LinkId link);
   void send_editions(const Bytes& bytes);
   void drop(Time now, LinkId link);
 

@@ -159,8 +159,9 @@ void LocalCluster::start_together(const std::vector<std::string>& names) {
   launch(names);
   const auto deadline = std::chrono::steady_clock::now() + kStartLimit;
   for (const std::string& name : names) {
-    // An order to drain outlasts the cluster that it was given to.
-    while (!probe_.is_ready(name) && !probe_.is_draining(name)) {
+    // An order to drain outlasts the cluster that it was given to, and so does its library's
+    // identity.
+    while (!probe_.is_ready(name) && !probe_.awaits_operator(name)) {
       check_running();
       if (std::chrono::steady_clock::now() > deadline) fail(name, "did not become ready");
       std::this_thread::sleep_for(25ms);

@@ -6,6 +6,7 @@
 #include "adapters/auth/tokens.h"
 #include "adapters/net/http.h"
 #include "app/node/node_identity.h"
+#include "base/core/editions.h"
 #include "protocol/routing/condition.h"
 
 namespace convoy::local {
@@ -64,12 +65,13 @@ bool NodeProbe::is_ready(const std::string& name) const {
   return ask(admin_address(config_.nodes.at(name)), "/readyz").has_value();
 }
 
-bool NodeProbe::is_draining(const std::string& name) const {
+bool NodeProbe::awaits_operator(const std::string& name) const {
   if (!config_.nodes.contains(name)) return false;
   const net::HttpResult result = net::fetch_blocking(
       {.url = fmt::format("http://{}/readyz", admin_address(config_.nodes.at(name))),
        .timeout = 1s});
-  return result.response && result.response->body.starts_with(kDrainingObstacle);
+  return result.response && (result.response->body.starts_with(kDrainingObstacle) ||
+                             result.response->body.starts_with(kForeignLibraryObstacle));
 }
 
 std::optional<json> NodeProbe::stats(const std::string& name) const {

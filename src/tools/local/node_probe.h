@@ -19,7 +19,8 @@ class NodeProbe {
   std::vector<std::string> names() const;
   std::vector<std::string> names(std::string_view role) const;
   bool is_ready(const std::string& name) const;
-  bool is_draining(const std::string& name) const;
+  // It is drained, or its library is not the cluster's.
+  bool awaits_operator(const std::string& name) const;
   // Absent if the node does not answer. Its `load` is viewers, streams or requests by role, and for
   // directors and etcd 1 for the leader.
   std::optional<nlohmann::json> stats(const std::string& name) const;

@@ -404,68 +404,29 @@ TEST_F(CatalogueScannerTest, SeesADescriptionThatIsCopiedIn) {
   EXPECT_FALSE(soon(scanner)->find(id)->released());
 }
 
-class CountingFolder : public MediaFolder {
- public:
-  using MediaFolder::MediaFolder;
-  Stamps stamps() const override {
-    ++listings;
-    return MediaFolder::stamps();
-  }
-  mutable int listings = 0;
-};
-
-// One node watches a large folder, and another relies on it.
-class RelyingScannerTest : public ScratchTest {
- protected:
-  RelyingScannerTest() {
-    for (LectureId id = first + 1; id < first + kLectures; ++id)
-      copy_in(id, folder.describe(first));
-    relying.scan();
-    relying.scan();
-    relying.rely_on_others(true);
-    counted.listings = 0;
-  }
-  void copy_in(LectureId id, const Lecture& lecture) const {
+TEST_F(CatalogueScannerTest, MissesNoneOfMoreEditsThanTheClusterKeepsIfItsCopyComesAfterTheNews) {
+  const LectureId first = publish(1);
+  const auto copy_in = [&](LectureId id, const Lecture& lecture) {
     fs::create_directories(folder.path_of(id));
     write_file(folder.path_of(id) / "lecture.json", encode(lecture));
-  }
-
-  static constexpr LectureId kLectures = 2500;
-  const LectureId first = publish(1);
-  CountingFolder counted{folder.local_folder()};
-  CatalogueScanner relying{counted};
-  CatalogueScanner watching{folder};
-};
-
-TEST_F(RelyingScannerTest, FindsNewLecturesAndHearsOfEditsWithNoListing) {
-  const LectureId added = publish(1);
-  EXPECT_TRUE(soon(relying)->find(added));
-  folder.change(first, Storage::Draft(folder),
-                [](Lecture& lecture) { lecture.release = 1LL << 34; });
-  relying.learn(*soon(watching)->editions);
-  EXPECT_FALSE(soon(relying)->find(first)->released());
-  for (int turn = 0; turn < 10; ++turn) soon(relying);
-  EXPECT_EQ(counted.listings, 0);
-  folder.remove(added);
-  EXPECT_FALSE(relying.scan()->find(added));
-}
-
-TEST_F(RelyingScannerTest, MissesNoneOfMoreClosingsThanTheClusterKeepsAndListsWhenItIsAlone) {
+  };
   const Lecture open = folder.describe(first);
+  for (LectureId id = first + 1; id < first + 2500; ++id) copy_in(id, open);
+  CatalogueScanner scanner(folder);
+  soon(scanner);
   Lecture closed = open;
   closed.release = 1LL << 34;
   closed.follow(open, 0);
   const LectureId end = first + 2 * Editions::kKept;
-  for (LectureId id = first; id < end; ++id) {
-    closed.edition.closed = ++closed.edition.number;
-    copy_in(id, closed);
-  }
-  relying.learn(*soon(watching)->editions);
-  const auto catalogue = soon(relying);
-  for (LectureId id = first; id < end; ++id) ASSERT_FALSE(catalogue->find(id)->released());
-  copy_in(end, closed);
-  relying.rely_on_others(false);
-  EXPECT_FALSE(soon(relying)->find(end)->released());
+  Editions news;
+  for (LectureId id = first; id < end; ++id) news.lectures[id] = closed.edition;
+  news.trim();
+  scanner.learn(news);
+  soon(scanner);
+  for (LectureId id = first; id < end; ++id) copy_in(id, closed);
+  scanner.scan();
+  const auto catalogue = soon(scanner);
+  for (LectureId id = first; id < end; ++id) ASSERT_FALSE(catalogue->lectures.at(id)->released());
 }
 
 TEST_F(CatalogueScannerTest, AnOlderCopyOfTheFolderCountsOnlyInANewGeneration) {

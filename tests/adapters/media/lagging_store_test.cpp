@@ -30,6 +30,7 @@ class ScriptedStore : public Bucket {
       : Bucket(settings(folder), folder, User::kNode) {}
 
   std::string change_mark() const override { return damaged ? "damaged 1" : log.text(); }
+  LibraryId identity(const std::string& /*mark*/) const override { return kUnnamedLibrary; }
   Summary summary() const override { return {}; }
   Removed removed() const override { return {}; }
   std::optional<EditionNumber> removal_of(LectureId id) const override {

@@ -42,6 +42,7 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
   config.self.role = name.starts_with('e') ? NodeRole::kEdge : NodeRole::kStream;
   if (name.starts_with('r')) config.self.role = NodeRole::kStore;
   config.self.capacity = name.starts_with('e') ? 3000 : 300;
+  config.self.admin_address = host.address();
   const auto load = [&node](Time) {
     NodeLoad now{node.used, node.indicators};
     now.shards_reached = node.shards_reached;
@@ -59,6 +60,7 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
   };
   node.member = std::make_unique<Member>(
       host, config, LoadSource{.load = load, .streams = streams, .library = &node.library});
+  host.listen_for_nodes(node.member->witness());
   host.add_actor(*node.member);
 }
 

@@ -77,8 +77,55 @@ TEST_F(EditionsTest, AnEdgeThatRestartsWithNoDirectorGoesByItsDisk) {
   wait(1s);
   for (const char* node : {"d0", "d1", "e0"}) plane.kill(node);
   EXPECT_EQ(known_at_start_of("e0"), kClosing);
-  EXPECT_EQ(known_at_start_of("e3"), Edition());
-  EXPECT_TRUE(plane.node("e3").library.first_lesson) << "it does not wait for ever";
+}
+
+TEST_F(EditionsTest, AnEdgeThatMissedAClosingAndFindsNoDirectorWaitsForAnotherNodesWord) {
+  plane.kill("e0");
+  unaware();
+  wait(1s);
+  for (const char* node : {"d0", "d1", "e1", "e2", "s0"}) plane.kill(node);
+  known_at_start_of("e0");
+  const auto& lesson = plane.node("e0").library.first_lesson;
+  EXPECT_FALSE(lesson);
+  plane.start("s0");
+  wait(3s);
+  EXPECT_EQ(lesson.value_or(Editions()).lectures[kLecture], kClosing);
+}
+
+TEST_F(EditionsTest, ADrainedEdgeThatFallsSilentHasNotConfirmed) {
+  plane.admin("PUT", "drains/e1");
+  wait(1s);
+  plane.kill("e1");
+  wait(5s);
+  unaware();
+  wait(1s);
+  EXPECT_THAT(unaware(), ElementsAre("e1"));
+}
+
+TEST_F(EditionsTest, OnlyAnOperatorPutsAnotherLibraryInTheClustersPlace) {
+  plane.node("e0").library.read({.library = 7, .highest_lecture = kLecture + 5});
+  wait(2s);
+  for (const char* node : {"d0", "d1", "e0", "e1", "e2", "s0"}) plane.kill(node);
+  for (const char* node : {"e3", "d0", "e0"}) plane.start(node);
+  plane.node("e3").library.read({.lectures = {{kLecture, kClosing}}, .library = 8});
+  wait(15s);
+  const Editions own{.library = 7, .adopted = Editions::kSettled, .highest_lecture = kLecture + 5};
+  for (const char* edge : {"e0", "e3"}) EXPECT_EQ(plane.member(edge).editions(), own) << edge;
+  unaware("60/generation/8");
+  wait(1s);
+  EXPECT_EQ(plane.node("e0").library.known->library, 8);
+  EXPECT_EQ(plane.get("editions").at("highest_lecture"), kLecture + 5);
+}
+
+TEST_F(EditionsTest, TheHighestIdOutlastsAnyNumberOfEditsAndGenerations) {
+  constexpr LectureId kHighest = kLecture + 1000;
+  Editions read{.highest_lecture = kHighest};
+  for (LectureId id = kLecture; id <= kHighest; ++id) read.lectures[id] = {kHighest + 1 - id};
+  plane.node("e0").library.read(read);
+  wait(1s);
+  EXPECT_EQ(plane.get("editions").at("highest_lecture"), kHighest);
+  unaware("5000/generation");
+  EXPECT_EQ(plane.get("editions").at("highest_lecture"), kHighest);
 }
 
 TEST_F(EditionsTest, AClosingFromARestoredLibraryIsRefusedUntilANewGeneration) {

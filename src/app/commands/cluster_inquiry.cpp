@@ -1,0 +1,85 @@
+#include "app/commands/cluster_inquiry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "adapters/auth/key_folder.h"
+#include "adapters/net/event_loop.h"
+#include "app/commands/admin_client.h"
+#include "protocol/routing/edition_inquiry.h"
+
+namespace convoy {
+namespace {
+
+// After an inquiry that had to wait for silent nodes, so that a bulk change is not held up by each.
+constexpr Duration kRestAfterSilence = 5s;
+
+// Runs the loop until every node has answered, or can no longer be expected to.
+struct Hearing final : Actor {
+  Hearing(net::EventLoop& its_loop, bool one_is_enough)
+      : loop(its_loop), one_will_do(one_is_enough) {}
+
+  Time poll(Time now) override {
+    if (now >= deadline || !inquiry.awaits_some() || (one_will_do && inquiry.heard())) loop.stop();
+    return deadline;
+  }
+
+  net::EventLoop& loop;
+  const bool one_will_do;
+  const Time deadline = net::EventLoop::now() + EditionInquiry::kPatience;
+  EditionInquiry inquiry{loop};
+};
+
+std::optional<Editions> hear(const Config& config, const std::vector<Address>& nodes,
+                             bool one_will_do) {
+  net::EventLoop loop({.cluster_secret = auth::read_cluster_secret(
+                           auth::KeyFolder{config.keys.folder}.cluster_secret()),
+                       .encrypt_node_links = config.cluster.encrypt,
+                       .handshake_threads = 0});
+  Hearing hearing(loop, one_will_do);
+  loop.add(hearing);
+  hearing.inquiry.ask(nodes);
+  loop.run();
+  hearing.inquiry.hang_up();
+  return hearing.inquiry.heard();
+}
+
+}  // namespace
+
+std::optional<Editions> ask_for_editions(const Config& config) {
+  if (config.cluster.directors.empty()) return Editions();
+  if (auto known = hear(config, config.cluster.directors, true)) return known;
+  std::vector<Address> nodes = admin_addresses(config, "edge", config.cluster.edges);
+  std::ranges::copy(admin_addresses(config, "stream", {}), std::back_inserter(nodes));
+  std::ranges::shuffle(nodes, std::random_device());
+  nodes.resize(std::min(nodes.size(), EditionInquiry::kMostAsked));
+  for (Address& node : nodes) node += kNodeLinkPath;
+  return hear(config, nodes, false);
+}
+
+Editions ClusterInquiry::ask() {
+  const std::scoped_lock lock(mutex_);
+  if (const Time began = net::EventLoop::now(); began >= rest_until_) {
+    try {
+      if (auto known = ask_for_editions(config_)) {
+        // A director that has just started may know less than the last.
+        if (heard_) known->merge(*heard_);
+        library_ = known->library;
+        heard_ = std::move(known);
+      }
+      if (const Time now = net::EventLoop::now();
+          now - began >= EditionInquiry::kPatience && (heard_ || unheard_ == Unheard::kGoOn))
+        rest_until_ = now + kRestAfterSilence;
+    } catch (const std::exception& error) {
+      if (unheard_ == Unheard::kRefuse) throw;
+      spdlog::warn("cannot ask the cluster whether the library is current: {}", error.what());
+      rest_until_ = kNever;
+    }
+  }
+  if (!heard_ && unheard_ == Unheard::kRefuse)
+    throw std::runtime_error("waiting to hear which library is the cluster's");
+  return heard_.value_or(Editions());
+}
+
+}  // namespace convoy

@@ -1,0 +1,72 @@
+#include "app/commands/restored_library.h"
+
+#include <fmt/format.h>
+
+#include "app/commands/cluster_inquiry.h"
+#include "app/commands/tell_edges.h"
+
+namespace convoy::media {
+namespace {
+
+// The cluster knows that a closing shut somebody out, but not whom. The new edition is above the
+// generation, so that nodes do not forget it with the others.
+Edition hide(const Storage& storage, LectureId id, EditionNumber generation) {
+  const auto edit = [&](Lecture& lecture) {
+    lecture.edition.number = generation;
+    lecture.set_release(kUnscheduled);
+  };
+  return storage.change(id, Storage::Draft(storage), edit).edition;
+}
+
+// Nothing if the backup lacks it.
+std::optional<Lecture> restored(const Storage& storage, LectureId id) try {
+  return storage.describe(id);
+} catch (const NoSuchLecture&) {
+  return std::nullopt;
+} catch (const std::exception& error) {
+  throw std::runtime_error(
+      fmt::format("cannot tell whether lecture {} would open again: {}. Restore or remove it", id,
+                  error.what()));
+}
+
+// An edge that confirms the generation has heard these too.
+void keep_closings(const Storage& storage, const Config& cluster, const Editions& known,
+                   EditionNumber generation) {
+  for (const auto& [id, newest] : known.lectures) {
+    const auto lecture = newest.closed == 0 ? std::nullopt : restored(storage, id);
+    if (!lecture || !lecture->precedes(newest.closed) || lecture->binned != 0) continue;
+    if (newest.removed) {
+      fmt::print(stderr, "Lecture {}, {:?}, was deleted after the backup, and is back as it was.\n",
+                 id, lecture->title);
+      continue;
+    }
+    const Edition hidden = hide(storage, id, generation);
+    fmt::print(stderr,
+               "Lecture {}, {:?}, was closed to some students after the backup. It is now hidden "
+               "from all, until it is released again.\n",
+               id, lecture->title);
+    if (hidden.closed == hidden.number) announce_closing(cluster, id, hidden);
+  }
+}
+
+}  // namespace
+
+bool take_restored_library(const Storage& storage, const std::optional<Config>& cluster) {
+  const std::optional<Editions> heard = cluster ? ask_for_editions(*cluster) : Editions();
+  if (!heard) {
+    throw std::runtime_error(
+        "no node answers, and only they know which lectures were added or closed since the backup. "
+        "Start the cluster and run this again, before you add or edit any lecture");
+  }
+  const Editions& known = *heard;
+  const EditionNumber generation =
+      storage.begin_generation(known.highest(), known.last_lecture(), [&](EditionNumber next) {
+        if (cluster && known.agrees_with(storage.identity(storage.change_mark())))
+          keep_closings(storage, *cluster, known, next);
+      });
+  fmt::print(stderr, "Began a new generation: nodes take {} as it is now.\n", storage.name());
+  return !cluster ||
+         tell_edges_of_generation(*cluster, generation, storage.identity(storage.change_mark()));
+}
+
+}  // namespace convoy::media

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "adapters/media/storage.h"
+#include "base/config/config.h"
+
+namespace convoy::media {
+
+// `convoy lectures restored`. False if some running edge has not confirmed it. It throws, and
+// changes nothing, if the cluster cannot say what has happened since the backup.
+bool take_restored_library(const Storage& storage, const std::optional<Config>& cluster);
+
+}  // namespace convoy::media

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/core/editions.h"
+#include "base/core/network.h"
+
+namespace convoy {
+
+// Asks other nodes what they know of the library, for one who hears no director's news. The elected
+// director answers on its own port, and an edge or a stream server on its admin port.
+class EditionInquiry final : public LinkHandler {
+ public:
+  static constexpr Duration kPatience = 1s;
+  static constexpr std::size_t kMostAsked = 16;
+
+  explicit EditionInquiry(Network& network) : network_(network) {}
+
+  void ask(const std::vector<Address>& nodes);
+  void hang_up();
+  bool awaits_some() const { return !links_.empty(); }
+  // All the answers so far, merged.
+  const std::optional<Editions>& heard() const { return heard_; }
+
+  // For those who are asked.
+  static bool is_question(std::string_view message);
+  static Bytes answer(const Editions& known);
+
+  void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
+  void on_close(Time /*now*/, LinkId link) override { links_.erase(link); }
+
+ private:
+  Network& network_;
+  std::set<LinkId> links_;
+  std::optional<Editions> heard_;
+};
+
+}  // namespace convoy

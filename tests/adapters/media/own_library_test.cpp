@@ -1,0 +1,100 @@
+// What keeps writers and nodes to the cluster's own, current library.
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/file.h>
+
+#include <future>
+
+#include "adapters/media/catalogue.h"
+#include "adapters/media/scratch.h"
+#include "base/core/grant.h"
+
+namespace convoy::media {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using ::testing::Optional;
+
+struct MadeUpCluster : ClusterKnowledge {
+  Editions ask() override { return known; }
+  LibraryId library() override { return known.library; }
+  Editions known;
+};
+
+class OwnLibraryTest : public ScratchTest {
+ protected:
+  OwnLibraryTest() { writer.heed(cluster); }
+  void tell_cluster() { cluster->known.merge(*CatalogueScanner(folder).scan()->editions); }
+
+  const std::shared_ptr<MadeUpCluster> cluster = std::make_shared<MadeUpCluster>();
+  MediaFolder writer{folder.local_folder()};
+  const LectureId id = publish(1);
+};
+
+TEST_F(OwnLibraryTest, NothingIsWrittenUnderAMountThatWasLost) {
+  tell_cluster();
+  writer.require_own();
+  fs::rename(scratch / "media", scratch / "disk");
+  fs::create_directory(scratch / "media");
+  EXPECT_THROW(Storage::Draft{writer}, ForeignLibrary);
+  EXPECT_THROW(writer.claim_id(), ForeignLibrary);
+  ASSERT_TRUE(fs::is_empty(scratch / "media"));
+  fs::rename(scratch / "disk", scratch / "media");
+  EXPECT_EQ(writer.claim_id(), id + 1);
+}
+
+TEST_F(OwnLibraryTest, AnEarlierReleasesLibraryKeepsOneIdentityThatNoNewOneHas) {
+  EXPECT_GT(folder.identity(""), kUnnamedLibrary);
+  fs::remove(scratch / "media" / "identity");
+  tell_cluster();
+  EXPECT_EQ(writer.claim_id(), id + 1);
+  folder.begin_generation(0, 0);
+  EXPECT_EQ(folder.identity(""), kUnnamedLibrary);
+}
+
+TEST_F(OwnLibraryTest, ANodeDropsWhatItReadFromAnotherLibraryUntilTheClusterAdoptsIt) {
+  CatalogueScanner scanner(folder);
+  const LibraryId own = scanner.scan()->editions->library;
+  scanner.learn({.library = kUnnamedLibrary});
+  const auto foreign = scanner.scan();
+  EXPECT_THAT(foreign->trouble, Optional(HasSubstr(kForeignLibraryObstacle)));
+  EXPECT_TRUE(foreign->unsure_of(id));
+  EXPECT_EQ(*foreign->editions, Editions{.library = kUnnamedLibrary});
+  scanner.learn({.library = own});
+  EXPECT_TRUE(scanner.scan()->find(id));
+}
+
+TEST_F(OwnLibraryTest, ATokenThatListsALectureStillGoesByItsOwnCoursesRelease) {
+  const Lecture lecture = folder.describe(
+      publish(1, {.courses = {"NET", "LAW"}, .listings = {{"NET", {kUnscheduled}}}}));
+  const auto open_to = [&](const std::string& course) {
+    return Grant{.lectures = std::vector{lecture.id}, .courses = {course}}.finds_open(
+        lecture.id, lecture.info());
+  };
+  EXPECT_FALSE(open_to("NET"));
+  EXPECT_TRUE(open_to("LAW"));
+  EXPECT_TRUE(open_to("ART"));
+}
+
+TEST_F(OwnLibraryTest, AWriterThatWakesDoesNotBringBackARemovedLecture) {
+  folder.remove(id);
+  EXPECT_THROW(publish(1, {.id = id}), std::runtime_error);
+  EXPECT_TRUE(folder.list().empty());
+}
+
+TEST_F(OwnLibraryTest, AWriterThatFreezesWhileItClearsDraftsHoldsNobodyUp) {
+  std::optional<File> frozen(std::in_place, scratch / "media" / "drafts.lock", O_RDWR);
+  frozen->lock(LOCK_EX);
+  auto begun =
+      std::async(std::launch::async, [&] { return std::make_unique<Storage::Draft>(folder); });
+  EXPECT_EQ(begun.wait_for(std::chrono::seconds(30)), std::future_status::ready);
+  frozen.reset();
+  const auto live = begun.get();
+  publish(1);
+  EXPECT_TRUE(fs::exists(live->path()));
+}
+
+}  // namespace
+}  // namespace convoy::media

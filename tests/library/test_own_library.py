@@ -1,0 +1,221 @@
+"""Restored, foreign and missing libraries, and what opens a lecture. Usage: test_own_library.py CONVOY WEED [TEST...]"""
+
+import contextlib
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import unittest
+from unittest import mock
+
+import test_studio
+from store import Meddler, free_ports, wait_until
+
+LATER = "2999-01-01T00:00Z"
+STUDIO_HELPERS = {name: value for name, value in vars(test_studio.InAFolder).items() if not name.startswith("test_")}
+
+
+class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELPERS)):
+    def ingest(self, *options):
+        return self.cluster.json("ingest", self.folder / "recording", "--course", self.course, *options)["id"]
+
+    def await_status(self, token, lecture, status):
+        wait_until(f"status {status}", lambda: self.watch(token, lecture).status == status, seconds=30)
+
+    def back_up(self):
+        return shutil.copytree(self.cluster.folder / "library", self.folder / self.course, ignore=shutil.ignore_patterns("drafts", "*.turn"))
+
+    def put_back(self, backup):
+        library = self.cluster.folder / "library"
+        shutil.copytree(backup, self.folder / "next")
+        shutil.rmtree(self.folder / "last", ignore_errors=True)
+        library.rename(self.folder / "last")
+        (self.folder / "next").rename(library)
+
+    def start_with(self, role, folder):
+        """Returns the node, once it has heard the cluster, and its answer to /readyz."""
+        port, admin = free_ports(2)
+        command = [test_studio.CONVOY, role, "--config", self.cluster.config, "--name", f"stray-{port}"]
+        command += ["--listen", f"127.0.0.1:{port}", "--admin-listen", f"127.0.0.1:{admin}"]
+        library = {"CONVOY_LIBRARY_FOLDER": str(folder), "CONVOY_LIBRARY_BUCKET": "", "CONVOY_LIBRARY_BUCKET_KEY": ""}
+        node = subprocess.Popen(command, env={**os.environ, **library}, stderr=subprocess.DEVNULL)
+        node.port = port
+        self.addCleanup(node.wait)
+        self.addCleanup(node.kill)
+
+        def verdict():
+            text = subprocess.run(["curl", "-s", "--noproxy", "*", f"127.0.0.1:{admin}/readyz"], capture_output=True, text=True).stdout
+            return not text.startswith(("waiting", "reading")) and text
+
+        return node, wait_until("its verdict", verdict)
+
+    def test_a_studio_takes_nothing_until_its_library_is_mounted(self):
+        self.lecture()
+        bare = self.folder / "bare"
+        bare.mkdir()
+        wait_until("the cluster to know its library", lambda: "is empty" in self.start_with("studio", bare)[1], seconds=10)
+        self.studio = self.start_with("studio", bare)[0]
+        self.assertEqual(self.create(3).status, 503)
+        with mock.patch.dict(self.cluster.near, CONVOY_LIBRARY_FOLDER=str(bare), CONVOY_LIBRARY_BUCKET="", CONVOY_LIBRARY_BUCKET_KEY=""):
+            self.assertIn("may not be mounted", self.cluster.run("ingest", self.folder / "recording", check=False).stderr)
+        self.assertLessEqual({each.name for each in bare.iterdir()}, {"spare"})
+
+    def test_an_edge_with_another_library_serves_and_closes_nothing(self):
+        lecture, trial = self.lecture(), self.folder / "trial"
+        self.edit(lecture, {"trim": {"first": 0, "end": 100}})
+        (trial / f"ids/{lecture - 1}").mkdir(parents=True)
+        self.assertEqual(self.ingest("--media", trial), lecture)
+        self.cluster.run("lectures", "edit", lecture, "--release", LATER, "--media", trial)
+        edge, verdict = self.start_with("edge", trial)
+        self.assertIn("not this cluster's library", verdict)
+        self.assertEqual(test_studio.ask(edge.port, self.teacher, "GET", f"/v1/lectures/{lecture}").status, 503)
+        self.assertTrue(self.edit(lecture, {"trim": None}).json["confirmed"])
+        self.await_status(self.student, lecture, 200)
+
+    def test_no_id_is_used_again_before_or_after_any_restore(self):
+        self.lecture()
+        backup = self.back_up()
+        lost = self.lecture()
+        self.edit(lost, {"release": "never"})
+        self.put_back(backup)
+        uploaded = self.outcome(self.upload(self.video))["lecture"]
+        self.assertGreater(uploaded, lost)
+        self.edit(uploaded, {"release": "never"})
+        for _ in range(2):
+            self.put_back(backup)
+            self.cluster.run("lectures", "restored")
+        self.cluster.stop()
+        try:
+            self.put_back(backup)
+            self.assertIn("no node answers", self.cluster.run("lectures", "restored", check=False).stderr)
+        finally:
+            self.cluster.start()
+        self.assertGreater(self.ingest(), uploaded)
+        self.cluster.run("lectures", "restored")
+
+    def test_a_restore_opens_nothing_that_was_hidden_since_the_backup(self):
+        hidden, retitled = self.lecture(), self.lecture()
+        backup = self.back_up()
+        self.edit(retitled, {"title": "New"})
+        self.assertTrue(self.edit(hidden, {"release": "never"}).json["confirmed"])
+        self.put_back(backup)
+        with self.subTest("an edit before the command"):
+            self.assertEqual(self.edit(hidden, {"order": 1}).status, 503)
+        told = self.cluster.run("lectures", "restored").stderr
+        self.assertEqual([str(each) in told for each in (hidden, retitled)], [True, False])
+        self.await_status(self.student, retitled, 200)
+        self.assertEqual(self.watch(self.student, hidden).status, 403)
+        self.assertTrue(self.edit(hidden, {"release": "now"}).json["confirmed"])
+        self.await_status(self.student, hidden, 200)
+
+    def test_a_harmless_edit_is_confirmed_in_a_new_generation(self):
+        lecture = self.lecture()
+        self.edit(lecture, {"release": "never"})
+        self.cluster.run("lectures", "restored")
+        self.assertTrue(self.edit(lecture, {"title": "New"}).json["confirmed"])
+
+    @contextlib.contextmanager
+    def settings_with(self, more):
+        text = self.cluster.config.read_text()
+        self.cluster.config.write_text(text + more)
+        try:
+            yield
+        finally:
+            self.cluster.config.write_text(text)
+
+    def test_a_repeated_closing_is_no_more_confirmed_than_the_first(self):
+        lecture = self.lecture()
+        port = self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        with self.settings_with(f'\n[nodes.cut]\nrole = "edge"\nlisten = "127.0.0.1:{port}"\nadmin_listen = "127.0.0.1:9"\n'):
+            self.restart()
+        self.assertEqual([self.edit(lecture, {"release": "never"}).json["confirmed"] for _ in range(2)], [False, False])
+
+    def test_settings_that_cannot_be_read_stop_a_removal_from_a_named_folder(self):
+        media = ["--media", self.folder / "named"]
+        lecture = self.ingest(*media)
+        with self.settings_with("\n[misspelt]\nsetting = 1\n"):
+            self.assertEqual(self.cluster.run("lectures", "remove", lecture, *media, check=False).returncode, 2)
+            self.assertEqual(len(self.cluster.json("lectures", *media)["lectures"]), 1)
+
+    def test_a_request_whose_answer_was_lost_can_be_repeated(self):
+        lecture = self.lecture()
+        self.cluster.run("lectures", "edit", lecture, "--add-course", "borrower")
+        for course, method, part, body in [
+            (self.course, "PATCH", "", {"title": "New", "trim": {"first": 50, "end": 200}}),
+            (self.course, "PUT", "/captions", test_studio.CUES),
+            (self.course, "DELETE", "/captions", None),
+            ("borrower", "PATCH", "", {"unlink": True}),
+            (self.course, "PATCH", "", {"removed": True}),
+        ]:
+            revision = self.ask("GET", f"/v1/studio/lectures/{lecture}?course={self.course}").json["revision"]
+            path = f"/v1/studio/lectures/{lecture}{part}?course={course}&language=en&revision={revision}"
+            teacher = self.token("ada", course, "--teacher")
+            with self.subTest(method=method, body=body):
+                self.assertEqual([self.ask(method, path, body, token=teacher).status for _ in range(2)], [200, 200])
+        self.assertEqual(self.ask("PATCH", path, {"removed": False}).status, 409)
+
+    def test_a_lecture_that_its_teacher_has_removed_takes_no_new_recording(self):
+        lecture = self.lecture()
+        self.edit(lecture, {"removed": True})
+        self.assertIn("has removed it", self.cluster.run("lectures", "replace", lecture, self.folder / "recording", check=False).stderr)
+
+    def test_an_original_is_on_the_disk_when_the_command_ends(self):
+        if subprocess.run(["strace", "true"], capture_output=True).returncode != 0:
+            self.skipTest("this user may not trace a program")
+        file, trace = self.folder.resolve() / "saved", self.folder / "trace"
+        command = [test_studio.CONVOY, "lectures", "original", str(self.lecture()), file, "--config", self.cluster.config]
+        subprocess.run(["strace", "-y", "-e", "trace=fsync", "-o", trace, *command], check=True, capture_output=True)
+        self.assertEqual([f"<{each}>)" in trace.read_text() for each in (file, file.parent)], [True, True])
+
+    def test_no_change_of_courses_opens_what_a_teacher_has_hidden(self):
+        lecture = self.ingest()
+        hidden = self.edit(lecture, {"release": LATER}).json["release"]
+        for change in (["--course", "moved"], ["--add-course", "added"], ["--course", ""], ["--course", "again"]):
+            self.assertEqual(self.cluster.json("lectures", "edit", lecture, *change)["release"], hidden, change)
+
+    def test_a_take_over_includes_what_is_borrowed_and_opens_nothing_that_the_borrower_hid(self):
+        shared, hidden = self.ingest("--release", LATER), self.ingest()
+        teacher = self.token("ada", "next", "--teacher")
+        for order, lecture in enumerate((shared, hidden)):
+            self.edit(lecture, {"release": "now", "order": order})
+            self.cluster.run("lectures", "edit", lecture, "--add-course", "next")
+        self.edit(hidden, {"release": "never"}, "next", teacher)
+        self.cluster.run("lectures", "take-over", self.course, "next")
+        taken = [(each["owner"], each["order"], bool(each["release"])) for each in self.overview("next", teacher)["lectures"]]
+        self.assertEqual(taken, [("next", 0, False), ("next", 1, True)])
+
+
+class InABucket(InAFolder):
+    make_cluster = vars(test_studio.InABucket)["make_cluster"]
+
+    def back_up(self):
+        backup = self.folder / self.course
+        for key in self.store.keys():
+            self.store.request("GET", f"lectures/{key}", "--create-dirs", "-o", backup / key)
+        return backup
+
+    def put_back(self, backup):
+        self.store.empty()
+        self.store.upload(backup)
+
+    def test_a_write_that_a_gateway_repeats_keeps_its_files_though_reads_lag(self):
+        lecture = self.ingest()
+        old = self.store.request("GET", f"lectures/descriptions/{lecture}").stdout.encode()
+
+        def fault(request):
+            vars(request).pop("pass_on", None)  # One object serves all of a connection's requests.
+            if request.line == f"PUT descriptions/{lecture}":
+                request.pass_on()
+            if request.line == f"GET descriptions/{lecture}":
+                answer = answers.setdefault("first", request.pass_on())
+                request.pass_on = lambda: answer
+
+        answers = {}
+        self.cluster.run("lectures", "replace", lecture, self.folder / "recording", via=Meddler(self.store.port, fault), check=False)
+        self.assertNotEqual(self.store.request("GET", f"lectures/descriptions/{lecture}").stdout.encode(), old)
+        self.cluster.run("lectures", "export", lecture, self.folder / "replaced.mp4")
+
+
+if __name__ == "__main__":
+    unittest.main(argv=sys.argv[:1] + sys.argv[3:])
