@@ -94,7 +94,7 @@ A teacher gives up on a frozen studio, edits at another, and edits again. The fi
 | **It names the *revision*: the last edition that did not only bring copies** | One comparison, inside the conditional write. A take-over names a hash of its lectures' revisions, and each write checks its own |
 
 The page reads the revision at the press, and not when it drew the form. It [compares the form's own field](bugs/open-editor-overwrites-colleagues-edit.md), so a colleague's earlier edit of another is no conflict. Every try at another studio names the same one.
-If an answer was lost, the second try is told that the lecture has changed, which is true.
+If an answer was lost, the second try was told that the lecture had changed, which was true, and [no help](bugs/K18-retry-of-made-edit-conflicts.md).
 
 Left: 0.4.0's command drops the revision, so two of its edits look alike.
 
