@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Cost:** one more lock file in the folder
+**Cost:** one more lock file in the folder. A confined conversion, which makes a draft too, may now set and test such locks
 
 **Found by** an independent tester (a model), on the real programs. An ingest was stopped as it took `drafts.lock`, and an edit hung.
 

@@ -93,6 +93,8 @@ void restrict_calls() {
   allow("prctl", {{0, SCMP_CMP_EQ, PR_SET_PDEATHSIG}});
   allow("prlimit64", {{2, SCMP_CMP_EQ, 0}});    // Only to read, as root could raise a limit.
   allow("fcntl", {{1, SCMP_CMP_LE, F_SETFL}});  // F_SETOWN could signal another process.
+  allow("fcntl", {{1, SCMP_CMP_EQ, F_OFD_GETLK}});
+  allow("fcntl", {{1, SCMP_CMP_EQ, F_OFD_SETLK}});
   require(seccomp_load(filter.get()));
 }
 
