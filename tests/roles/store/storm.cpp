@@ -393,7 +393,8 @@ class Storm {
   std::map<std::uint64_t, std::string> meanings_;
   std::uint64_t writes_ = 0;
   History history_;
-  Students students_{random(), workload_ == Workload::kPlacesWithHiddenReservations, kMostPlaces};
+  Students students_{random(), workload_ == Workload::kPlacesWithHiddenReservations,
+                     steps_clocks() ? 2 * kMostPlaces : kMostPlaces};
   StormResult result_;
 };
 
