@@ -126,6 +126,17 @@ std::optional<Thing> decode(const Value& value, unsigned char kind, Thing (*read
   return read(in);
 }
 
+// A list that is dated today may hold a place that has expired by its own time.
+Value blanked_like(const Value& answer, const Value& sent) {
+  std::optional<PositionRecord> record = decode_value(sent);
+  if (!record) return sent;
+  const Places held = decode_value(answer).value_or(PositionRecord()).places;
+  for (std::size_t index = 0; index < std::min(held.size(), record->places.size()); ++index) {
+    if (held[index].frame == kNoPosition) record->places[index].frame = kNoPosition;
+  }
+  return encode_value(*record);
+}
+
 }  // namespace
 
 Value encode_value(const Written& written) {
@@ -209,7 +220,7 @@ bool is_proposal(const Value& value) { return !value.empty() && value.front() ==
 bool honours(const Value& answer, const Value& sent) {
   const std::optional<Fact> fact = decode_fact(sent);
   const bool may_expire = fact ? fact->keep_until != Fact::kForever : day_of(sent) != 0;
-  return is_proposal(sent) || may_expire || includes(answer, sent);
+  return is_proposal(sent) || may_expire || includes(answer, blanked_like(answer, sent));
 }
 
 }  // namespace convoy::store

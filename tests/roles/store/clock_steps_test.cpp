@@ -99,6 +99,13 @@ TEST_F(ClockSteps, OneReplicasBlankDoesNotBeatTheOthersCopies) {
   EXPECT_EQ(store.place(), 1000);
 }
 
+// As when the day ends between an edge's reading of a list and its writing of the next.
+TEST_F(ClockSteps, AListWithAPlaceThatHasJustExpiredIsStoredWithoutIt) {
+  const Places places{{9, 1, 1000, store.clock()}, {8, 1, 500, epoch_of_day(kToday - 31)}};
+  EXPECT_TRUE(store.write(kAda, PositionRecord{places, {1, 1}}).quorum);
+  EXPECT_THAT(store.places(), ElementsAre(1000));
+}
+
 TEST_F(ClockSteps, ASaveDuringAJumpLastsItsDaysOnceTheClocksAreMended) {
   store.step_clocks_to(kToday + 600);
   save_in_an_old_record();
