@@ -104,7 +104,8 @@ class Recovery:
             # Whoever had video to show stands somewhere new when it runs out, and saves again.
             moved_on = actions or (noticed and noticed.spare > REACH) or not hit.recovered
             acknowledged = self.acknowledged(stall.end if moved_on else min(flowing, stall.end))
-            if stall.frame > (acknowledged or 0):
+            goes_on = acknowledged is None and self.history.lacks_quorum(hit.fault.time, stall.end)
+            if stall.frame > (acknowledged or 0) and not goes_on:
                 return f"went on from {stall.frame}, acknowledged {acknowledged}"
         if lost is None or not noticed or flowing == math.inf or (actions and not hit.recovered):
             return None
