@@ -436,16 +436,18 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
         writer_.upload(file_key(id, file), draft.path() / file);
       }
       const auto next = [&](EditionNumber generation) {
+        offered = true;
         lecture.follow(before, generation);
         return lecture;
       };
-      offered = true;
       if (commit(id, old.tag, next)) break;
     }
   } catch (const UnknownOutcome&) {
     throw;
   } catch (const s3::Unavailable& error) {
     if (!overtaken.empty()) throw UnknownOutcome(id, error.what());
+    // Only the log's write can be undecided here, and the store may well answer.
+    if (!offered && dynamic_cast<const s3::Undecided*>(&error) != nullptr) discard(id, uploaded);
     throw;
   } catch (const std::exception&) {
     if (!offered || removed || claim_of(id) == kRemoved) discard(id, uploaded);
