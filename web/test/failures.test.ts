@@ -328,19 +328,24 @@ test("a paused viewer in a hidden tab answers `interrupted` in time for their co
   assert(connection.flowing);
 });
 
-test("a removed lecture plays its buffer, and then stops and says so", () => {
-  const [rig, connection] = playing();
-  rig.viewing.pause();
-  rig.run(20_000);
-  rig.viewing.resume();
-  rig.run(1000);
-  rig.a.refusal = rig.b.refusal = "not_found";
-  connection.detach("no_slot");
-  rig.run(15_000);
-  assert.deepEqual([rig.viewing.paused, rig.troubles], [false, []]);
-  const { end } = rig.viewing.buffer;
-  rig.run(10_000);
-  assert.deepEqual(rig.runs(), [[1010, end - 1]]);
-  assert.deepEqual(rig.troubles, [{ kind: "refused", reason: "not_found", retrying: false }]);
-  assert(rig.plays.length < 6, `${rig.plays.length} requests`);
-});
+for (const [change, reason] of [
+  ["removed", "not_found"],
+  ["replaced", "replaced"],
+] as const) {
+  test(`a ${change} lecture plays its buffer, and then stops and says so`, () => {
+    const [rig, connection] = playing();
+    rig.viewing.pause();
+    rig.run(20_000);
+    rig.viewing.resume();
+    rig.run(1000);
+    rig.a.refusal = rig.b.refusal = reason;
+    connection.detach("no_slot");
+    rig.run(15_000);
+    assert.deepEqual([rig.viewing.paused, rig.troubles], [false, []]);
+    const { end } = rig.viewing.buffer;
+    rig.run(10_000);
+    assert.deepEqual(rig.runs(), [[1010, end - 1]]);
+    assert.deepEqual(rig.troubles, [{ kind: "refused", reason, retrying: false }]);
+    assert(rig.plays.length < 6, `${rig.plays.length} requests`);
+  });
+}

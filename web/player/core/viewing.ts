@@ -406,7 +406,7 @@ export class Viewing implements FeedListener {
       if (isFinal(reason) || (!full && this.booking.speed <= this.grantedSpeed))
         return this.useBuffer(this.booking);
     }
-    if (isFinal(reason) && reason !== "replaced" && this.playsFromBuffer()) {
+    if (isFinal(reason) && this.playsFromBuffer()) {
       this.halt();
       this.supply.miss();
       this.connectAt = this.backoff.afterFailure(SAVE_INTERVAL_MS);
