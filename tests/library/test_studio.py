@@ -414,6 +414,36 @@ class InAFolder(unittest.TestCase):
         seen = self.watch(self.student, lecture).json
         self.assertEqual((seen["frames"], seen["recording"], seen["chapters"]), (250, whole["recording"], chapters))
 
+    def test_a_caption_outlasts_the_move_of_a_trims_start(self):
+        lecture = self.lecture()
+        self.edit(lecture, {"trim": {"first": 55, "end": 250}})
+        cues = "WEBVTT\n\n00:02.000 --> 00:05.000\nsecret\n\n00:03.900 --> 00:08.000\nkept\n"
+        self.ask("PUT", f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language=en", cues)
+        wait_until("the captions", lambda: self.watch(self.student, lecture, "/captions").status == 200)
+        self.assertEqual(self.watch(self.student, lecture, "/captions").body, b"WEBVTT\n\n00:00:04.000 --> 00:00:08.000\nkept\n")
+
+    def test_a_lectures_captions_have_a_limit(self):
+        captions = f"/v1/studio/lectures/{self.lecture()}/captions?course={self.course}&language="
+        cues = "WEBVTT\n" + "".join(f"\n00:00.{ms:03} --> 00:00.{ms + 1:03}\n{'word ' * 800}\n" for ms in range(999))
+        statuses = [self.ask("PUT", captions + language, cues).status for language in ("en", "es", "pt", "fr", "de", "en")]
+        self.assertEqual(statuses, [200, 200, 200, 200, 400, 200])
+
+    def test_a_slow_caption_file_holds_up_no_other_course(self):
+        other = self.token("cy", "slow", "--teacher")
+        (self.folder / "slow.mp4").write_bytes(self.video)
+        theirs = self.cluster.run("ingest", self.folder / "slow.mp4", "--course", "slow").stdout.strip()
+        lecture = self.lecture()
+        slow = "[Script Info]\n[Events]\nDialogue: 0,0:00:00.00,0:00:01.00,Default,,0,0,0,," + "a " * 1_800_000
+        with socket.create_connection(("127.0.0.1", self.studio.port)) as connection:
+            connection.sendall(f"PUT /v1/studio/lectures/{theirs}/captions?course=slow&language=en&revision=0 HTTP/1.1\r\n"
+                               f"Authorization: Bearer {other}\r\nContent-Length: {len(slow)}\r\n\r\n{slow}".encode())
+            children = ["pgrep", "--parent", str(self.studio.pid), "--full", "captions"]
+            wait_until("its conversion", lambda: subprocess.run(children, capture_output=True).stdout)
+            self.assertEqual(self.ask("PUT", f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language=en", CUES).status, 200)
+            self.assertEqual(self.edit(lecture, {"trim": {"first": 50, "end": 200}}).status, 200)
+            with self.assertRaises(BlockingIOError):
+                connection.recv(1, socket.MSG_DONTWAIT)
+
     def test_copies_follow_a_teachers_word_and_a_trim_and_end_with_a_sign_in(self):
         lecture = self.lecture()
         self.ask("PUT", f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language=en", CUES)

@@ -113,6 +113,7 @@ class Changes {
         *old = track;
       }
     }
+    if (!cues_.empty()) check_room_for_captions(lecture, storage_, draft_);
     if (recording_ || !cues_.empty()) fit_captions_to_trim(lecture, storage_, draft_);
   }
 

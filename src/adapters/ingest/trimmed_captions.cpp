@@ -1,11 +1,36 @@
 #include "adapters/ingest/trimmed_captions.h"
 
+#include <fmt/format.h>
+
 #include "adapters/ingest/captions.h"
 
 namespace convoy::media {
+namespace {
+
+constexpr std::size_t kMaxTracks = 64;
+
+std::string read_captions_file(const Lecture& lecture, const Storage& storage,
+                               const Storage::Draft& draft, const std::string& name) {
+  const bool is_new = std::filesystem::exists(draft.path() / name);
+  return is_new ? read_file(draft.path() / name) : storage.read(lecture.id, name);
+}
+
+}  // namespace
 
 const std::string& whole_file(const CaptionTrack& track) {
   return track.untrimmed_file.empty() ? track.file : track.untrimmed_file;
+}
+
+void check_room_for_captions(const Lecture& lecture, const Storage& storage,
+                             const Storage::Draft& draft) {
+  std::size_t bytes = 0;
+  for (const CaptionTrack& track : lecture.captions) {
+    bytes += read_captions_file(lecture, storage, draft, whole_file(track)).size();
+    if (lecture.captions.size() > kMaxTracks || bytes > kMaxCaptionTextBytes) {
+      throw TooManyCaptions(fmt::format("a lecture may have {} caption tracks, of {} MiB together",
+                                        kMaxTracks, kMaxCaptionTextBytes >> 20));
+    }
+  }
 }
 
 void fit_captions_to_trim(Lecture& lecture, const Storage& storage, const Storage::Draft& draft) {
@@ -15,13 +40,13 @@ void fit_captions_to_trim(Lecture& lecture, const Storage& storage, const Storag
     const std::string whole = whole_file(track);
     track = {track.language, whole};
     if (!lecture.trimmed()) continue;
-    const bool is_new = std::filesystem::exists(draft.path() / whole);
-    Cues cues =
-        from_webvtt(is_new ? read_file(draft.path() / whole) : storage.read(lecture.id, whole));
+    Cues cues = from_webvtt(read_captions_file(lecture, storage, draft, whole));
     std::erase_if(cues, [&](const Cue& cue) {
-      return cue.begin_ms < kept.first * kFrameMs ||
+      return cue.begin_ms < (kept.first - lecture.trim_moved_by) * kFrameMs ||
+             cue.end_ms <= kept.first * kFrameMs ||
              (kept.end < lecture.recording.frames && cue.end_ms > kept.end * kFrameMs);
     });
+    for (Cue& cue : cues) cue.begin_ms = std::max(cue.begin_ms, kept.first * kFrameMs);
     track = {track.language, write_captions(draft.path(), to_webvtt(cues)), whole};
   }
 }

@@ -106,6 +106,7 @@ struct Lecture {
   std::string owner;                        // Read it through owning_course().
   std::map<std::string, Listing> listings;  // By course. Read them through listing_in().
   Trim trim;                                // Empty for none. Read it through bounds().
+  Frame trim_moved_by = 0;                  // From the start that was asked for, to a key frame.
   std::string original;  // The upload that it came from, which the library keeps.
   bool downloads = false;
   std::int64_t binned = 0;  // When a teacher removed it, who can still undo that.

@@ -120,7 +120,10 @@ void LectureEdit::apply(Lecture& lecture, const std::string& course, std::int64_
   if (title) lecture.title = *title;
   if (chapters) lecture.chapters = *chapters;
   if (downloads) lecture.downloads = *downloads;
-  if (trim) lecture.trim = fitted(*trim, lecture.recording);
+  if (trim) {
+    lecture.trim = fitted(*trim, lecture.recording);
+    lecture.trim_moved_by = lecture.trim.first - trim->first;
+  }
   if (removed.value_or(false)) lecture.binned = binned == 0 ? now : binned;
   if (!unlink) return;
   if (lecture.owning_course() == course)

@@ -121,7 +121,7 @@ net::HttpResponse LectureRoutes::edit(const Call& call, const std::string& cours
 
 std::string LectureRoutes::make_poster(const Lecture& lecture, const Storage::Draft& draft) try {
   if (lecture.recording.standard().picture_codec.empty()) return "";
-  const std::scoped_lock lock(one_workshop_);
+  const std::scoped_lock lock(one_poster_);
   Workshop workshop(storage_, memory_mib_);
   write_file(workshop.input(), key_picture(storage_, lecture));
   std::string name = fmt::format("{:08x}.poster.jpg", std::random_device()());
@@ -133,12 +133,12 @@ std::string LectureRoutes::make_poster(const Lecture& lecture, const Storage::Dr
 }
 
 net::HttpResponse LectureRoutes::put_captions(const Call& call, const std::string& course,
-                                              const Lecture& old, const std::string& language) {
+                                              const Lecture& old, const std::string& language) try {
   Workshop workshop(storage_, memory_mib_);
   write_file(workshop.input(), call.whole_body(media::kMaxCaptionBytes));
   std::string text;
   try {
-    const std::scoped_lock lock(one_workshop_);
+    const std::scoped_lock lock(workshop_of(course));
     text = workshop.make_captions(language, old.recording.frames);
   } catch (const Unconvertible& error) {
     throw Refusal(400, "bad_captions", error.what());
@@ -153,11 +153,19 @@ net::HttpResponse LectureRoutes::put_captions(const Call& call, const std::strin
         call, latest,
         stale && same != latest.captions.end() && storage_.read(old.id, whole_file(*same)) == text);
     (same == latest.captions.end() ? latest.captions.emplace_back() : *same) = track;
+    check_room_for_captions(latest, storage_, draft);
     fit_captions_to_trim(latest, storage_, draft);
   });
   json answer = describe_to_teacher(changed, course);
   answer["findings"] = findings(workshop.warnings());
   return json_response(answer);
+} catch (const media::TooManyCaptions& error) {
+  throw Refusal(400, "bad_captions", error.what());
+}
+
+std::mutex& LectureRoutes::workshop_of(const std::string& course) {
+  const std::scoped_lock lock(mutex_);
+  return workshops_[course];
 }
 
 }  // namespace convoy::studio

@@ -35,12 +35,16 @@ class LectureRoutes {
   std::string make_poster(const Lecture& lecture, const media::Storage::Draft& draft);
   net::HttpResponse put_captions(const Call& call, const std::string& course, const Lecture& old,
                                  const std::string& language);
+  // A course converts one caption file at a time, and waits for no other course.
+  std::mutex& workshop_of(const std::string& course);
 
   const media::Storage& storage_;
   const ViewingArchive& archive_;
   const std::uint32_t memory_mib_;
   const Enforce enforce_;
-  std::mutex one_workshop_;
+  std::mutex one_poster_;
+  std::mutex mutex_;  // For the map below.
+  std::map<std::string, std::mutex> workshops_;
 };
 
 }  // namespace convoy::studio
