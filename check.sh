@@ -46,4 +46,5 @@ steps=()
 if touches '^(src/adapters/(media|s3|sandbox|uploads)|src/app/studio|src/protocol/viewings|tests/library)/'; then steps+=(test_bucket); fi
 if touches '^(web|src/app/site|src/protocol/wire)/'; then steps+=(test_browsers); fi
 side_by_side "${steps[@]}"
+if touches '^tests/open_bugs/'; then test_open_bugs; fi
 say "The change passed"

@@ -8,4 +8,5 @@ install_packages run test
 build_everything
 side_by_side test_programs test_tools test_web
 test_on_the_clock
+test_open_bugs
 say "All tests passed"

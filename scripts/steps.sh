@@ -19,7 +19,8 @@ lint_files() {
   among '\.(h|cpp)$' | each -n50 -P"$cores" clang-format --dry-run --Werror
   among . | { each grep -lE -m1 '^(#!.*\b(ba)?sh$|# shellcheck shell=)' || true; } |
     each shellcheck --external-sources
-  among '\.py$' | each pyflakes3
+  { among '\.py$' && among -v '\.py$' | { each grep -lE -m1 '^#!.*python3' || true; }; } | each pyflakes3
+  among '^tests/.*\.c?js$' | each -n1 -P"$cores" node --check
   among '\.py$' | { grep -v '^tests/' || true; } |
     each -n1 -P"$cores" mypy --strict --cache-dir=/dev/null --no-error-summary
 }
@@ -78,6 +79,11 @@ test_bucket() {
 test_browsers() {
   say "Real browsers"
   (cd web && CONVOY=$PWD/../build/convoy npm run test:browser)
+}
+
+test_open_bugs() {
+  say "The scripts of open bugs"
+  tests/open_bugs/run
 }
 
 # They mostly wait, so a large machine runs three at once, each on cores of its own, of which it
