@@ -1,0 +1,20 @@
+# A paused viewer with a full buffer cannot resume in a full cluster after their edge's crash
+
+**State:** open
+**Cost:** none
+
+An independent tester (a model) found it, and wrote this account. No fix has been tried.
+
+**Trigger.** The first viewer to arrive pauses on a shared stream until her buffer is full (`buffer="10"` here; eight minutes by default). The edges are at `edge.capacity`, with newcomers waiting. Her edge is killed and restarted at once. She resumes 12 s later.
+
+**Expected.** She plays, as does a paused victim whose buffer is not full.
+
+**Got.** `edge_full`, `ceiling`, and no frame in 10 s. Newcomers have her place, although her pass is still good.
+
+**Runs.** 3 of 3. Without the crash, she plays.
+
+**Cause** (by reading). A player with no stream and nothing to save does not reconnect when its edge closes (`Feed.loseFrames` returns unless frames flow). Her resume is then an action, so `Entitlements::judge` makes it new demand. A `handover` with `"feed":false` would have kept the place.
+
+**How ordinary.** One crash in a full cluster, during a long pause. The manual does not say in so many words that the place outlasts the edge.
+
+**Test.** `tests/open_bugs/cluster/paused-victim-loses-place`, which is expected to fail.
