@@ -7,6 +7,6 @@ Found by an independent tester (a model). Old disks had 4000, 3000, 2000 and 100
 
 **Cause.** The oldest place made room.
 
-**Fix.** A place that both lists have always stays, since nobody has gone on from it. Any other that goes [is named](restore-drops-places-silently.md).
+**Fix.** In a store that has gone back, a place that both lists have stays, since nobody has gone on from it. Any other that goes [is named](restore-drops-places-silently.md).
 
 **Tests.** `Restoring.PushesOutNoPlaceThatTheStoreAndTheBackupBothHold`. Under the name `PushesOutALivePlaceOnlyIfItsOwnGoesOnTop` it asserted the bug.

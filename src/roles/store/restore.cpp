@@ -40,12 +40,12 @@ std::vector<Place> interleaved(std::span<const Place> preferred, std::span<const
 }
 
 // Only a first place that the store lacks shows that it has lost any. Otherwise the backup's may be
-// ones that the student has gone on from, so they push out no live place. Nobody has gone on from a
-// place that both lists have.
+// ones that the student has gone on from, so they push out no live place. If it has lost some, it
+// is its own that the student may have gone on from, unless the backup has them too.
 Places trimmed(std::vector<Place> all, const Places& stored, const Places& backed_up) {
   const auto stays = [&](const Place& place) {
     return lists(stored, place) &&
-           (lists(backed_up, place) || (lists(stored, all.front()) && is_live(place)));
+           (lists(stored, all.front()) ? is_live(place) : lists(backed_up, place));
   };
   while (all.size() > kMostPlaces)
     all.erase(std::prev(std::find_if_not(all.rbegin(), all.rend(), stays).base()));

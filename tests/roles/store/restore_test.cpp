@@ -286,6 +286,18 @@ TEST(Restoring, PushesOutNoPlaceThatTheStoreAndTheBackupBothHold) {
   }
 }
 
+TEST(Restoring, ALaterBackupsPlacePushesOutAnEarlierBackups) {
+  Store lost(1, 2);
+  for (const Frame frame : {1, 2, 3}) lost.play(frame, kAda, /*continues=*/false);
+  const Pages monday = lost.back_up();
+  lost.play(4, kAda, /*continues=*/false);
+  Store store;
+  store.play(5);
+  store.restore(monday);
+  EXPECT_THAT(store.restore(lost.back_up()), HasSubstr("ada, lecture 7: frame 1"));
+  EXPECT_THAT(store.places(), ElementsAre(5, 4, 3, 2));
+}
+
 TEST(Restoring, NamesEveryPlaceThatDoesNotFit) {
   Store lost(1, 2);
   for (const Frame frame : {1, 2, 3, 4}) lost.play(frame, kAda, /*continues=*/false);
