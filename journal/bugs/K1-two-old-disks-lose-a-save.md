@@ -3,7 +3,7 @@
 **State:** open
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account. A second tester checked [the argument](../five-replicas.md) that no fix is possible, and found it sound for five replicas with no outside witness.
 
 **Trigger.** Two replicas are down. The other three acknowledge frame 2000, and lose power. Two of them return from earlier snapshots, with the first two.
 

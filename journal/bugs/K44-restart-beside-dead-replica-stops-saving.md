@@ -3,7 +3,7 @@
 **State:** open
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account. A second tester checked [the argument](K9.md) against a fix. It holds for a crash beside a silent peer, but not for this orderly stop, whose fix is only not built.
 
 **Trigger.** One replica is killed. Another gets SIGTERM, and starts again on its sound disk.
 
