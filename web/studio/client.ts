@@ -93,9 +93,20 @@ export class Refusal extends Error implements Finding {
 /** The part of a lecture that a change rests on. */
 type Facet = (lecture: Lecture) => unknown;
 
+/** An edit, and the lecture whose revision it named. */
+interface Attempt {
+  old: Lecture;
+  body: string;
+}
+
+const isRefusal = (error: unknown, code: string): boolean =>
+  error instanceof Refusal && error.code === code;
+
 export class Client {
   /** For each "id revision" that this page has changed, what it made of it. */
   private readonly successors = new Map<string, Lecture>();
+  /** For each "id fields", the edits since the last good one that may or may not have been made. */
+  private readonly unanswered = new Map<string, Attempt[]>();
 
   constructor(
     /** Their URLs. The first is in use. */
@@ -128,8 +139,19 @@ export class Client {
    * since, or with a `facet`, that part of it.
    */
   async edit(seen: Lecture, edit: Edit, facet?: Facet): Promise<Lecture> {
-    const old = facet ? await this.stillHaving(facet, seen) : this.afterOwnChanges(seen);
-    return this.change("PATCH", old, "", {}, JSON.stringify(edit));
+    const key = `${seen.id} ${Object.keys(edit).join()}`;
+    const unanswered = this.unanswered.get(key) ?? [];
+    const known = this.afterOwnChanges(seen);
+    const old = facet ? await this.stillHaving(facet, known, unanswered) : known;
+    const body = JSON.stringify(edit);
+    try {
+      const changed = await this.change("PATCH", old, "", {}, body);
+      this.unanswered.delete(key);
+      return changed;
+    } catch (error) {
+      if (isRefusal(error, "unavailable")) this.unanswered.set(key, [...unanswered, { old, body }]);
+      throw error;
+    }
   }
 
   /** With no file, it deletes them. */
@@ -141,13 +163,27 @@ export class Client {
     return this.change(file ? "PUT" : "DELETE", old, "/captions", { language }, file);
   }
 
-  private async stillHaving(facet: Facet, seen: Lecture): Promise<Lecture> {
-    const now = JSON.parse(await this.ask("GET", `studio/lectures/${seen.id}`)) as Lecture;
-    if (JSON.stringify(facet(now)) !== JSON.stringify(facet(seen))) throw new Refusal("conflict");
-    return now;
+  private async stillHaving(
+    facet: Facet,
+    seen: Lecture,
+    unanswered: Attempt[] = [],
+  ): Promise<Lecture> {
+    const path = `studio/lectures/${seen.id}`;
+    const now = JSON.parse(await this.ask("GET", path)) as Lecture;
+    if (JSON.stringify(facet(now)) === JSON.stringify(facet(seen))) return now;
+    // With a past revision an edit changes nothing, and succeeds only if the lecture is as it asks.
+    for (const { old, body } of unanswered.filter(({ old }) => old.revision !== now.revision)) {
+      try {
+        const fields = { revision: old.revision };
+        return JSON.parse(await this.ask("PATCH", path, fields, body)) as Lecture;
+      } catch (error) {
+        if (!isRefusal(error, "conflict")) throw error;
+      }
+    }
+    throw new Refusal("conflict");
   }
 
-  private afterOwnChanges(lecture: Lecture): Lecture {
+  afterOwnChanges(lecture: Lecture): Lecture {
     const next = this.successors.get(`${lecture.id} ${lecture.revision}`);
     return next ? this.afterOwnChanges(next) : lecture;
   }
@@ -182,7 +218,8 @@ export class Client {
       course_title: this.courseTitle,
     });
     const headers = { ...this.headers, "Tus-Resumable": "1.0.0" };
-    for (let left = this.studios.length; left > 0; left--) {
+    let tries = this.studios.length;
+    for (let tried = 0; tried < tries; tried++) {
       if (this.signedOut.aborted) throw new Refusal("signed_out");
       const address = `${this.address(path)}?${query.toString()}`;
       const signal = AbortSignal.timeout(PATIENCE_MS[method === "GET" ? "read" : "change"]);
@@ -193,6 +230,8 @@ export class Client {
       const refusal = Refusal.of(status, text);
       if (refusal.code !== "unavailable") throw refusal;
       this.passOver(address);
+      // A lone address may be a proxy's, which waits longer than this for a frozen studio.
+      if (signal.aborted) tries = Math.max(tries, 2);
     }
     throw new Refusal("unavailable");
   }

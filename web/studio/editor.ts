@@ -142,6 +142,21 @@ export class Editor {
     scrollTo(0, 0);
   }
 
+  /** The list's changes may have been under way when the lecture was opened. */
+  showOwnChanges(): void {
+    if (part("#editor").hidden) return;
+    const changed = this.page.client.afterOwnChanges(this.lecture);
+    if (changed !== this.lecture) this.offer(changed);
+  }
+
+  private offer(changed: Lecture): void {
+    const shown = this.lecture;
+    if (changed.id !== shown.id || part("#editor").hidden) return;
+    this.take(changed);
+    for (const form of Object.values(this.forms)) form.offer(changed);
+    if (changed.recording !== shown.recording) this.showRecording();
+  }
+
   private close(): void {
     this.figures.close();
     this.preview.close();
@@ -178,12 +193,7 @@ export class Editor {
   private act(change: () => Promise<Lecture>, textOf: (changed: Lecture) => string): void {
     this.page.act(async () => {
       const changed = await change();
-      const shown = this.lecture;
-      if (changed.id === shown.id && !part("#editor").hidden) {
-        this.take(changed);
-        for (const form of Object.values(this.forms)) form.offer(changed);
-        if (changed.recording !== shown.recording) this.showRecording();
-      }
+      this.offer(changed);
       return outcomeOf(changed, textOf(changed));
     }, this.lecture.title);
   }

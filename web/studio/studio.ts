@@ -62,6 +62,7 @@ class TeachersPage implements Page {
   }
 
   private async look(): Promise<void> {
+    this.editor.showOwnChanges();
     try {
       const overview = await this.client.overview();
       this.lookedAt = performance.now();

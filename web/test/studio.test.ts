@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { readChapters, writeChapters } from "../studio/chapter-text.js";
+import { Client } from "../studio/client.js";
 import { reorder } from "../studio/order.js";
 
 test("chapters read back from their text to the frame", () => {
@@ -33,4 +34,13 @@ test("any number of moves gives the order that was asked for, before any newer l
       assert(lectures.at(-1)!.order < 100_005);
     }
   }
+});
+
+test("a proxy that leaves a request unanswered is asked once more", async (t) => {
+  let tries = 0;
+  t.mock.method(AbortSignal, "timeout", () =>
+    tries++ ? new AbortController().signal : AbortSignal.abort(),
+  );
+  const client = new Client(["data:,answer#"], "token", "C", "", new AbortController().signal);
+  assert.equal(await client.ask("GET", "studio/course"), "answer");
 });

@@ -79,6 +79,50 @@ test("an editor that was left open overwrites nothing of a colleague's", async (
   assert.equal(await ada.inputValue("[name=chapters]"), "0:02 Routers");
 });
 
+test("an editor that opens while the list's Release is under way can hide the lecture", async (t) => {
+  const course = await courseWith("Slip");
+  const page = await manage(t, course);
+  await edit(page, "Slip");
+  await page.check("[value=never]");
+  await press(page, "Save release", "Saved.");
+  await press(page, BACK);
+  const release = await holdUp(page, "PATCH");
+  await page.click("#lectures .release");
+  await page.press("#lectures .edit", "Enter");
+  assert(await page.isChecked("[value=never]"));
+  release();
+  await page.locator("[value=now]:checked").waitFor();
+  await page.check("[value=never]");
+  await press(page, "Save release", "Saved.");
+  assert.equal((await lectureOf(course)).release, UNSCHEDULED);
+});
+
+test("a save whose answer was lost is told from a colleague's", async (t) => {
+  const course = await courseWith("Lost");
+  const ada = await manage(t, course, "ada");
+  const saveUnanswered = async (chapters: string): Promise<void> => {
+    await ada.route("**/v1/studio/lectures/*revision=*", async (route) => {
+      await route.fetch();
+      await route.abort();
+    });
+    await type(ada, "chapters", chapters);
+    await press(ada, "Save chapters", "cannot be reached");
+    await ada.unrouteAll();
+  };
+  await edit(ada, "Lost");
+  await saveUnanswered("0:01 First");
+  await type(ada, "chapters", "0:02 Second");
+  await press(ada, "Save chapters", "Saved.");
+
+  await saveUnanswered("0:03 Third");
+  const tom = await manage(t, course, "tom");
+  await edit(tom, "Lost");
+  await type(tom, "chapters", "0:04 His");
+  await press(tom, "Save chapters", "Saved.");
+  await press(ada, "Save chapters", "changed meanwhile");
+  assert.equal((await lectureOf(course)).chapters[0]!.title, "His");
+});
+
 test("captions are deleted or replaced only after a question", async (t) => {
   const course = await courseWith("Tongues");
   const page = await manage(t, course);
