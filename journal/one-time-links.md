@@ -21,7 +21,7 @@ On 0.4.0 the last student came back in 2 runs of 2 with a page between, and Forw
 | A cookie that names the latest student, with tokens in `sessionStorage` | The first plan. The trace showed that it mends Back only: after Forward the old copy lacks the newer token |
 | That cookie, and each entry's token in its `history.state` | **Chosen.** That state belongs to one entry, so no copy of it is old |
 
-The cookie is set twice, once partitioned. Where neither sticks, `localStorage` stands in. It ends with the browser's session, but Chromium keeps it when it restores
+A frame that is denied the site's cookie sets a partitioned one. Where neither sticks, `localStorage` stands in. It ends with the browser's session, but Chromium keeps it when it restores
 the last session, and the restored tab was signed in. No page can tell that from Back, so the catalogue has a Sign out button.
 The cost is that one browser profile has one student at a time.
 

@@ -2,7 +2,7 @@
 // only take a sign-in away, and no edge reads it.
 // A tab's own storage cannot say: in Chromium a page of its history may see an old copy of that.
 
-import { claimsOf } from "../player/claims.js";
+import { claimsOf, studentOf } from "../player/claims.js";
 
 const NAME = "convoy-latest";
 const NOBODY = "none";
@@ -11,7 +11,10 @@ const NOBODY = "none";
 function markOf(token: string | undefined): string {
   // As for the cluster, a launch and a link with one `sub` are one student, whoever signed them.
   const student = token && claimsOf(token).sub;
-  if (!student) return NOBODY;
+  return student ? digestOf(student) : NOBODY;
+}
+
+function digestOf(student: string): string {
   const bytes = new TextEncoder().encode(student);
   return String(
     bytes.reduce((mark, byte) => (mark * 1_000_003n + BigInt(byte)) % (2n ** 61n - 1n), 0n),
@@ -20,7 +23,7 @@ function markOf(token: string | undefined): string {
 
 function inCookies(): string[] {
   try {
-    return [...document.cookie.matchAll(new RegExp(`(?:^| )${NAME}=(\\w+)`, "g"))].map(
+    return [...document.cookie.matchAll(new RegExp(`(?:^| )${NAME}=(?:\\d+\\.)?(\\w+)`, "g"))].map(
       ([, note]) => note!,
     );
   } catch {
@@ -74,15 +77,18 @@ export function makeLatest(token?: string): void {
   const old = notes().find((note) => note.mark === mark)?.key;
   if (old && isLatest(token)) return;
   const key = old ?? crypto.getRandomValues(new BigUint64Array(2)).join("x");
-  write(mark === NOBODY ? mark : `${mark}_${key}`);
+  write(mark === NOBODY ? mark : `${mark}_${key}`, token && studentOf(token));
 }
 
-function write(note: string): void {
+function write(note: string, student?: string): void {
   try {
-    // A frame that is denied the site's own cookie may still have one under its course page.
-    for (const scope of ["", "; Partitioned"]) {
-      document.cookie = `${NAME}=${note}; Secure; SameSite=None${scope}`;
-    }
+    // A page of 0.5.0 that is still open reads up to the dot, and ends unless that is its student.
+    const cookie = `${NAME}=${student ? `${digestOf(student)}.` : ""}${note}; Secure; SameSite=None`;
+    document.cookie = cookie;
+    // No Sign out under another site can reach a partitioned cookie. So only a frame that is denied
+    // the site's own has one.
+    if (inCookies().length > 1) document.cookie = `${cookie}; Partitioned; Max-Age=0`;
+    if (!inCookies().includes(note)) document.cookie = `${cookie}; Partitioned`;
     if (inCookies().length === 0) localStorage.setItem(NAME, note);
   } catch {
     // The sign-in then lasts as long as its page.

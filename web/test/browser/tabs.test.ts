@@ -321,3 +321,17 @@ test("nothing that a tab or its history keeps is of use after Sign out", async (
   }
   assert(page.url().endsWith("?lang=en"));
 });
+
+test(
+  "a tab keeps its key in no cookie that a frame's Sign out would miss",
+  chromiumOnly("partitions"),
+  async (t) => {
+    const device = await newDevice(t);
+    await expectStudent(await openTab(device, await linkFor("ada")), "ada");
+    const cookies = (await device.cookies()).filter(({ name }) => name === "convoy-latest");
+    assert.deepEqual(
+      cookies.map(({ partitionKey }) => partitionKey),
+      [undefined],
+    );
+  },
+);

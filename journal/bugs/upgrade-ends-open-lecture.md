@@ -1,0 +1,13 @@
+# After an upgrade, a student's own launch ended her open lecture
+
+**State:** partly fixed
+**Cost:** none
+
+An independent tester (a model) found it. A page of 0.5.0 played on through the upgrade, and was signed out when its student launched in another tab.
+
+**Cause.** The cookie that names the latest student had got a new mark and a key, which the old page took for another student's.
+
+**Fix.** The cookie begins with the old mark and a dot, where the old page stops reading. A cookie of a new name would have left old pages signed in for the next student.
+A frame that is denied every cookie compares the whole of `localStorage`'s value, so there the old page is still signed out, once.
+
+**Test.** "a page of 0.5.0 still finds its student's mark in the cookie", in `web/test/latest-student.test.ts`.
