@@ -7,7 +7,7 @@ An independent tester (a model) found it. With one of two studios answering 503,
 
 **Cause.** The studios' settings lacked the edges' `proxy_next_upstream`, and a zone in which workers share what has failed.
 
-**Fix.** They have both. A request that cannot be repeated, such as a `PATCH`, can still meet that studio once in 30 s, and gets its 503.
+**Fix.** They have both. For changes, see [a later bug](changes-never-pass-failing-studio.md).
 
 **Test.** `TwoStudios.OneThatHasLostItsLibraryIsPassedOver`, which failed without the fix.
 

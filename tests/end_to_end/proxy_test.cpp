@@ -446,9 +446,47 @@ TEST_P(TwoStudios, OneThatHasLostItsLibraryIsPassedOver) {
   expect_teachers_served();
 }
 
+TEST_P(TwoStudios, AChangePassesOverOneThatHasLostItsLibrary) {
+  start_studios();
+  std::filesystem::remove(mount_);
+  std::filesystem::create_symlink(mount_, mount_);
+  const Config& config = cluster_.config();
+  const std::string teacher = token_for({.student = "ada", .courses = {"17"}, .teacher = true});
+  net::HttpCall creation{.url = config.proxy.url + "/v1/uploads",
+                         .headers = {{"authorization", "Bearer " + teacher},
+                                     {"tus-resumable", "1.0.0"},
+                                     {"upload-length", "1"},
+                                     {"upload-metadata", "course MTc=,filename YS5tcDQ="}},
+                         .timeout = 40s,
+                         .tls = net::make_client_tls(config.tls.authority)};
+  creation.method = "POST";
+  for (int request = 0; request < 4; ++request)
+    EXPECT_EQ(net::fetch_blocking(creation).response.value_or(net::text_response(0, "")).status,
+              201);
+}
+
 TEST_P(TwoStudios, AFrozenOneIsPassedOver) {
   start_studios();
   cluster_.inject("studio-1", SIGSTOP);
+  expect_teachers_served();
+}
+
+TEST_P(TwoStudios, AFrozenOneIsPassedOverOnceAClientHasGivenUp) {
+  start_studios();
+  cluster_.inject("studio-1", SIGSTOP);
+  int unanswered = 0;
+  for (int request = 0; request < 6; ++request) {
+    if (get("/v1/studio/lectures/1?course=17", "", 10s).status == 0) ++unanswered;
+  }
+  EXPECT_LE(unanswered, 1);
+}
+
+TEST_P(TwoStudios, TheyCanBeRestartedInTurn) {
+  start_studios();
+  cluster_.stop("studio-2");
+  expect_teachers_served();
+  cluster_.start("studio-2");
+  cluster_.stop("studio-1");
   expect_teachers_served();
 }
 

@@ -102,9 +102,11 @@ constexpr const char* kNginxStudios =
       proxy_pass {scheme}://convoy_any_studio{path};
       client_max_body_size 0;
       proxy_request_buffering off;
+      # A request that its client gave up still counts against a frozen studio.
+      proxy_ignore_client_abort on;
       proxy_send_timeout 30s;
       proxy_read_timeout {patience};
-      proxy_next_upstream error timeout http_503;
+      proxy_next_upstream error timeout http_503 non_idempotent;
       proxy_next_upstream_tries {tries};
     }}
 )";
@@ -199,15 +201,16 @@ std::string for_nginx(const Plan& plan) {
   std::string studios;
   if (!plan.studios.empty()) {
     for (const Plan::Node& studio : plan.studios) studios += nginx_server(studio, "30s");
-    studios =
-        "  upstream convoy_any_studio {\n    zone convoy_any_studio 1m;\n" + studios + "  }\n";
+    studios = "  upstream convoy_any_studio {\n    zone convoy_any_studio 1m;\n    least_conn;\n" +
+              studios + "  }\n";
+    // Enough to reach one that is passed over, after each other has failed also as its own backup.
+    const std::size_t tries = 2 * plan.studios.size() - 1;
     // Only silence shows nginx a frozen studio, and only changes to lectures may take long.
     for (const auto& [path, patience] : {std::pair{kStudioPaths[0], "30s"},
                                          {kStudioPaths[1], "2m"},
                                          {"/v1/studio/course", "30s"}}) {
-      locations +=
-          fmt::format(kNginxStudios, "prefix"_a = plan.prefix, "path"_a = path, "scheme"_a = scheme,
-                      "patience"_a = patience, "tries"_a = plan.studios.size());
+      locations += fmt::format(kNginxStudios, "prefix"_a = plan.prefix, "path"_a = path,
+                               "scheme"_a = scheme, "patience"_a = patience, "tries"_a = tries);
     }
   }
   const std::string tls = fmt::format(
