@@ -1,6 +1,7 @@
 """Real studios, as teachers' programs use them. Usage: test_studio.py CONVOY WEED [TEST...]"""
 
 import base64
+import contextlib
 import http.client
 import json
 import os
@@ -348,7 +349,9 @@ class InAFolder(unittest.TestCase):
         self.cluster.run("sign-out", f"ada-{self.course}")
         for connection, body in held:
             connection.sendall(body)
-            self.assertEqual(connection.recv(12), b"HTTP/1.1 401")
+            with http.client.HTTPResponse(connection) as answer:
+                answer.begin()
+                self.assertEqual((answer.status, json.load(answer)["code"]), (401, "unauthorized"))
         self.assertEqual(self.overview(token=self.token("cy", self.course, "--teacher")), before)
 
     def test_a_token_that_may_be_a_spent_link_waits_for_the_store(self):
@@ -356,16 +359,30 @@ class InAFolder(unittest.TestCase):
         links = [self.token("ada", self.course, "--teacher") for _ in range(2)]
         sign_ins = [ask(self.edge, link, "POST", "/v1/sign-in", "1").body.decode() for link in links]
         self.assertEqual(self.ask("GET", path, token=links[0]).status, 401)
+        with self.frozen_store():
+            self.assertEqual([self.ask("GET", path, token=token).status for token in (sign_ins[0], *links)], [200, 401, 503])
+
+    def test_an_uploads_parts_do_not_each_wait_for_a_store_that_is_down(self):
+        upload = self.create(31).getheader("Location")
+        self.teacher = ask(self.edge, self.token("ada", self.course, "--teacher"), "POST", "/v1/sign-in", "1").body.decode()
+        with self.frozen_store():
+            began = time.monotonic()
+            self.assertEqual([self.send(upload, offset, b"a").status for offset in range(30)], [204] * 30)
+            self.assertLess(time.monotonic() - began, 20, "the store takes a second to fail")
+
+    @contextlib.contextmanager
+    def frozen_store(self):
         nodes = subprocess.check_output(["ps", "-ww", "--ppid", str(self.cluster.up.pid), "-o", "pid=,args="], text=True)
         stores = [int(line.split()[0]) for line in nodes.splitlines() if "store" in line.split()]
         try:
             for store in stores:
                 os.kill(store, signal.SIGSTOP)
-            self.assertEqual([self.ask("GET", path, token=token).status for token in (sign_ins[0], *links)], [200, 401, 503])
+            yield
         finally:
             for store in stores:
                 os.kill(store, signal.SIGCONT)
-        wait_until("the store", lambda: self.ask("GET", path).status == 200)
+        link = self.token("ada", self.course, "--teacher")
+        wait_until("the store", lambda: self.ask("GET", f"/v1/studio/course?course={self.course}", token=link).status == 200)
 
     def test_a_deletion_that_was_held_up_spares_an_upload_that_is_whole_by_then(self):
         self.restart(conversions=0)

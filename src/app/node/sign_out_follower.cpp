@@ -38,6 +38,7 @@ void SignOutFollower::catch_up(Time now, std::function<void()> done) {
   store::share_sign_outs(
       now, store_, sign_outs_,
       [this, done = std::move(done)](Time /*now*/, std::optional<auth::SignOuts> all) {
+        store_failed_ = !all;
         // Answers may overtake each other.
         if (all) learn(merged(Fact{sign_outs_}, Fact{*std::move(all)}).entries);
         done();

@@ -14,6 +14,8 @@ class SignOutFollower final : public Actor {
 
   // Asks the store at once, and calls back when that has answered or failed.
   void catch_up(Time now, std::function<void()> done);
+  // At the last question. It is asked again every second.
+  bool store_failed() const { return store_failed_; }
   Time poll(Time now) override;
 
  private:
@@ -25,6 +27,7 @@ class SignOutFollower final : public Actor {
   KeptFile file_;
   auth::SignOuts sign_outs_;
   bool asking_ = false;
+  bool store_failed_ = false;
   Time next_look_{};
 };
 

@@ -28,7 +28,7 @@ class StudioService final : public Service, LinkHandler {
             context.name, context.config,
             {.judge = std::bind_front(&StudioService::judge, this),
              .withdrawal = [this](const Grant& grant) { return tokens_.withdrawal(grant.proof); },
-             .hear_sign_outs = [this] { hear_sign_outs(); },
+             .hear_sign_outs = std::bind_front(&StudioService::hear_sign_outs, this),
              .enforce = std::bind_front(tell_edges_of_closing, context.config)}),
         server_(context.addresses.listen, make_viewer_tls(context.config, context.addresses),
                 std::bind_front(&studio::Studio::serve, &studio_)) {
@@ -83,8 +83,10 @@ class StudioService final : public Service, LinkHandler {
     return awaited.get();
   }
 
-  void hear_sign_outs() {
-    ask_loop<void>([this](Time now, const auto& answer) {
+  void hear_sign_outs(studio::InOutage in_outage) {
+    ask_loop<void>([this, in_outage](Time now, const auto& answer) {
+      if (in_outage == studio::InOutage::kGoOn && sign_outs_.store_failed())
+        return answer->set_value();
       sign_outs_.catch_up(now, [answer] { answer->set_value(); });
     });
   }

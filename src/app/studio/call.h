@@ -21,14 +21,19 @@ auto or_invalid(const auto& check) try { return check(); } catch (const std::exc
   throw Refusal(400, "invalid", error.what());
 }
 
+// Whether to wait for a store that failed its last question about sign-outs.
+enum class InOutage : std::uint8_t { kAskAgain, kGoOn };
+
 // A request whose token is a teacher's.
 struct Call {
   const net::HttpRequest& request;
   Body& body;
   const Grant& grant;
+  std::function<void(InOutage)> check_sign_in;
+
   // Throws a TokenFault if the grant has been withdrawn. Call it just before each change, as a
   // request may have been open for any time.
-  std::function<void()> require_sign_in;
+  void require_sign_in(InOutage in_outage = InOutage::kAskAgain) const { check_sign_in(in_outage); }
 
   // Empty if absent.
   std::string parameter(std::string_view name) const {

@@ -70,13 +70,13 @@ net::HttpResponse Studio::answer(const net::HttpRequest& request, Body& body) tr
   if (!grant->teacher) return refuse({403, "not_teacher", "the token is not a teacher's"});
   storage_->require_own();
   tend_spare_file(storage_->local_folder());
-  const auto require_sign_in = [&] {
-    cluster_.hear_sign_outs();
+  const auto check_sign_in = [&](InOutage in_outage) {
+    cluster_.hear_sign_outs(in_outage);
     if (const auto fault = cluster_.withdrawal(*grant)) throw TokenFault(*fault);
   };
-  return route({request, body, *grant, require_sign_in});
+  return route({request, body, *grant, check_sign_in});
 } catch (const TokenFault& fault) {
-  return refuse_token(fault);
+  return refuse_bearer(fault);
 } catch (const Refusal& refusal) {
   return refuse(refusal);
 } catch (const media::Overtaken& error) {

@@ -18,7 +18,7 @@ class Studio {
     std::function<TokenVerdict(std::string_view token)> judge;
     Withdrawal withdrawal;
     // Returns when `withdrawal` knows all that the store can tell.
-    std::function<void()> hear_sign_outs;
+    std::function<void(InOutage)> hear_sign_outs;
     LectureRoutes::Enforce enforce;
   };
 

@@ -232,7 +232,9 @@ net::HttpResponse UploadRoutes::receive(const Call& call, const Upload& upload) 
   for (std::string part; !(part = call.body.read(kPartBytes)).empty(); offset += part.size()) {
     require_fit(part.size());
     if (library_.bucket.empty()) require_disk_room(library_.folder);
-    call.require_sign_in();
+    // Only the last part can make a lecture.
+    call.require_sign_in(offset + part.size() == upload.length ? InOutage::kAskAgain
+                                                               : InOutage::kGoOn);
     uploads_.append(upload.id, offset, part);
   }
   if (offset == upload.length) on_waiting_();
