@@ -8,6 +8,6 @@ Found by an independent tester (a model). The network returned for 200 ms betwee
 
 **Cause.** One failed handshake after one HTTP answer counted as a network that refuses WebSockets, and nothing led back.
 
-**Fix.** It takes two such rounds. No number of rounds is proof, so a page on HLS also tries a WebSocket every 10 s, and goes back to the usual player at its position when one opens. Asking over HTTP once more would not have done: that request outlasts a short outage, and succeeds.
+**Fix.** It takes two such rounds. No number of rounds is proof, so a page on HLS also tries a WebSocket every 10 s, and goes back to the usual player at its position when an edge admits it. Asking over HTTP once more would not have done: that request outlasts a short outage, and succeeds.
 
 **Test.** `web/test/copies.test.ts`, and `web/test/browser/fallback.test.ts`, "once WebSockets work again, the usual player goes on from there and saves".

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Cost:** a student who asks for over 150 lectures at once, and then over 50 a second, gets 429
+**Cost:** a student who asks for over 200 lectures at once, and then over 50 a second, gets 429
 
 An independent tester (a model) found it. While one student asked 100 times a second for lectures that he may not have, another got 429 nine times in ten.
 

@@ -8,8 +8,6 @@ const WATCHED_SHARE = 0.98;
 interface Place {
   frame: number;
   time: number;
-  /** Of the student's other places in it. */
-  furthest?: number;
 }
 
 /** How far the student is in each lecture. It asks the store once for each, until `doubt`. */
@@ -21,12 +19,11 @@ export class Progress {
 
   constructor(private readonly api: Api) {}
 
-  /** From 0 to 1. Looking something up leaves the place at the end, and so the lecture watched. */
+  /** From 0 to 1. */
   shareOf(lecture: Lecture): number {
     const first = firstFrame(lecture);
-    const shareAt = (frame: number): number => (frame - first) / (lecture.frames - first);
-    const { frame = 0, furthest = 0 } = this.places.get(lecture.id) ?? {};
-    return shareAt(Math.max(frame, furthest)) >= WATCHED_SHARE ? 1 : Math.max(shareAt(frame), 0);
+    const share = (this.frameIn(lecture) - first) / (lecture.frames - first);
+    return share >= WATCHED_SHARE ? 1 : Math.max(share, 0);
   }
 
   frameIn({ id }: Lecture): number {
@@ -42,9 +39,9 @@ export class Progress {
   }
 
   /** For this page's player, whose last save may still be on its way. */
-  note(lecture: number, frame: number, furthest: number): void {
+  note(lecture: number, frame: number): void {
     const times = [...this.places.values()].map((place) => place?.time ?? 0);
-    this.places.set(lecture, { frame, furthest, time: Math.max(Date.now() / 1000, ...times) + 1 });
+    this.places.set(lecture, { frame, time: Math.max(Date.now() / 1000, ...times) + 1 });
     this.known.add(lecture);
   }
 

@@ -2,6 +2,7 @@ import { type Api, HttpError, type Lecture, type Start } from "../player/api.js"
 import { claimsOf } from "../player/claims.js";
 import { setText } from "../player/ui/dom.js";
 import { messageForFinalError, messageForOutage } from "../player/ui/messages.js";
+import { preferredLanguage } from "../player/ui/preferences.js";
 import { WORDS } from "../player/words/words.js";
 import { Cards, type Listed } from "./cards.js";
 import { parameter, part } from "./page.js";
@@ -163,7 +164,9 @@ export class Shelf {
 
   private async fetchSpoken(): Promise<Spoken> {
     if (!this.words) return NOTHING_SPOKEN;
-    return this.api.json<Spoken>(`moments?words=${encodeURIComponent(this.words)}`);
+    const language = preferredLanguage();
+    const query = new URLSearchParams({ words: this.words, ...(language && { language }) });
+    return this.api.json<Spoken>(`moments?${query.toString()}`);
   }
 
   private async fetchPages(pages: number): Promise<Page> {

@@ -47,7 +47,7 @@ export class Stage {
     // The store has this place, and may have a later one from another device.
     if (session.paused && session.viewing.saver.unsettled === undefined)
       progress.doubt(session.lecture.id);
-    else progress.note(session.lecture.id, session.position, session.furthestOtherPlace);
+    else progress.note(session.lecture.id, session.position);
   }
 
   async refreshTitle(): Promise<void> {
@@ -74,6 +74,8 @@ export class Stage {
     player.addEventListener("ready", (event) =>
       this.showTitle((event as CustomEvent<Lecture>).detail),
     );
+    // A reload must not undo the student's own choice.
+    player.addEventListener("ready", () => setParameter("captions", ""));
     // Once a link's moment has played, a reload goes on from the student's place.
     player.addEventListener("play", () => setParameter("t", ""));
     const back = { id: "leave", href: addressOf(), textContent: WORDS.allLectures };

@@ -1,4 +1,5 @@
 import { type Api, delay, HttpError } from "./api.js";
+import type { EdgeMessage, Play } from "./core/protocol.js";
 
 // More than the longest by which a browser delays a handshake after others have failed.
 const PATIENCE_MS = 6000;
@@ -25,7 +26,24 @@ export async function onlyHlsGetsThrough(api: Api, lecture: number): Promise<boo
   return true;
 }
 
-export async function socketOpens(api: Api, patience = PATIENCE_MS): Promise<boolean> {
+/** An edge has room for it now. It asks as for a still picture, which touches no saved place. */
+export async function isAdmitted(api: Api, play: Omit<Play, "reason">): Promise<boolean> {
+  const request = { ...play, type: "play", request: 1, reason: "seek", viewing: 1 };
+  const socket = api.openSocket(api.entrance, JSON.stringify(request));
+  const answer = new Promise<boolean>((resolve) => {
+    socket.onclose = () => resolve(false);
+    socket.onmessage = ({ data }) => {
+      if (typeof data !== "string") return;
+      const { type } = JSON.parse(data) as EdgeMessage;
+      if (type === "admitted" || type === "refused") resolve(type === "admitted");
+    };
+  });
+  const admitted = await Promise.race([answer, delay(PATIENCE_MS)]);
+  socket.close();
+  return admitted === true;
+}
+
+async function socketOpens(api: Api, patience: number): Promise<boolean> {
   const socket = api.openSocket(api.entrance);
   const opens = new Promise<boolean>((resolve) => {
     socket.onopen = socket.onerror = ({ type }: Event) => resolve(type === "open");

@@ -1,7 +1,7 @@
 // The <convoy-player> element. docs/player.md describes its attributes, properties and events.
 
 import { Api, type Credentials, delay, HttpError } from "./api.js";
-import { onlyHlsGetsThrough, socketOpens } from "./copies.js";
+import { isAdmitted, onlyHlsGetsThrough } from "./copies.js";
 import { Departures } from "./core/departures.js";
 import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
@@ -101,6 +101,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   };
   private stalledSince = Infinity;
   private probedAt = -Infinity;
+  /** The player has left HLS by itself, and has not moved since. */
+  private returning = false;
 
   get token(): string {
     return this.getAttribute("token") ?? "";
@@ -318,7 +320,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.session?.close();
     this.presentation?.close();
     this.session = this.presentation = this.release = undefined;
-    this.loadRefused = this.hasMoved = false;
+    this.loadRefused = this.hasMoved = this.returning = false;
     this.announced = "pause";
     this.device.follow(undefined);
     this.controls.mirror.close();
@@ -486,14 +488,30 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   /** The student may reach another network, and only the usual player saves their place. */
   private async returnFromPlain(): Promise<void> {
     const { plain, api } = this;
-    for (let opens = false; plain === this.plain;) {
-      if (opens) return this.reloadInPlace(!this.paused);
+    const { id: lecture, recording } = plain!.lecture;
+    for (let admitted = false; !admitted;) {
       await delay(PROBE_FROM_HLS_MS);
-      opens = plain === this.plain && (await socketOpens(api!));
+      if (plain !== this.plain) return;
+      const { speed } = this.controls.preferences;
+      const play = { lecture, recording: recording || undefined, frame: plain!.position, speed };
+      admitted = await isAdmitted(api!, play);
     }
+    if (plain !== this.plain) return;
+    this.reloadInPlace(!this.paused);
+    this.returning = true;
+  }
+
+  /** Somebody else may have taken the room that the probe found. */
+  private async giveUpReturning(): Promise<void> {
+    const { session } = this;
+    await delay(LOAD_RETRY_MS);
+    if (!this.returning || !session || session !== this.session) return;
+    this.fallToPlain(session);
+    await this.returnFromPlain();
   }
 
   private reloadInPlace(plays: boolean): void {
+    if (this.plain) this.controls.keepSettingsOf(this.controls.part("plain"));
     const place = this.playback?.ownPlace;
     if (place !== undefined) this.startMoment.set(place, this.getAttribute("lecture"));
     this.playWhenReady = plays;
@@ -505,6 +523,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.controls.notice.onPlaying();
     if (!this.hasMoved) this.startMoment.spend(this.getAttribute("lecture")!);
     this.hasMoved = true;
+    this.returning = false;
   }
 
   private onTick(): void {
@@ -601,6 +620,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const viewing = this.session?.viewing;
     if (reason === "replaced") return this.offerNewRecording();
     if (reason === "not_found") void this.lookForRelease();
+    if (retrying && this.returning) void this.giveUpReturning();
     const text = messageForRefusal(reason, retrying);
     if (!retrying) {
       // After a change of speed or quality, its menu must go back. The viewing is in mid-step now.

@@ -147,15 +147,6 @@ export class Session implements Environment {
     return this.ownPlace ?? (this.placesKnown ? resumedAt(this.lecture, this.from) : undefined);
   }
 
-  /** Of those that this viewing does not replace. */
-  get furthestOtherPlace(): number {
-    const { id, from } = this.device ?? {};
-    const others = this.others.kept.filter(
-      ({ viewing, frame }) => viewing !== id && frame !== from,
-    );
-    return Math.max(0, ...others.map(({ frame }) => frame));
-  }
-
   /** The frame that belongs on the screen. */
   get pictured(): number {
     return this.standing?.pictured ?? this.position;

@@ -10,11 +10,20 @@ test("the transcript's filter takes words as an edge's search does", () => {
   const text = "Ohm's Eigenvalues, l’énergie, Straße in Łódź, 矩阵的特征值";
   for (const query of ["", "ohm", "ohm’s", "eigen", "ENERGIE", "strasse lodz", "特征值"])
     assert.deepEqual(found(query, text), [text], query);
-  for (const query of ["values", "eig", "ohm volt"])
-    assert.deepEqual(found(query, text), [], query);
+  for (const query of ["valued", "ohm volt"]) assert.deepEqual(found(query, text), [], query);
 });
 
 test("it finds words that are within five cues", () => {
   assert.deepEqual(found("a b", "a 1", "a 2", "-", "-", "-", "b 3", "b 4"), ["a 2", "b 3"]);
   assert.deepEqual(found("a b", "a", "-", "-", "-", "-", "b"), []);
+});
+
+test("it finds any part of a word", () => {
+  const text = "행렬을 Bewegungsenergie الطاقة DNAs matrix";
+  for (const query of ["행렬", "energie", "طاقة", "DNA", "mat"])
+    assert.deepEqual(found(query, text, "other"), [text], query);
+});
+
+test("the characters of a word without spaces must be in a row", () => {
+  assert.deepEqual(found("数学", "今天讲数学", "同学们好", "数据", "学数"), ["今天讲数学"]);
 });

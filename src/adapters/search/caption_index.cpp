@@ -34,6 +34,12 @@ std::string caption_files(const Lecture& lecture) {
   return names;
 }
 
+// Of two languages' tags. The same is better than one of another region.
+int likeness(std::string_view one, std::string_view other) {
+  if (one == other) return 2;
+  return one.substr(0, one.find('-')) == other.substr(0, other.find('-')) ? 1 : 0;
+}
+
 }  // namespace
 
 CaptionIndex::CaptionIndex(Read read)
@@ -58,8 +64,9 @@ std::unique_lock<std::mutex> CaptionIndex::take_lock() {
   return std::unique_lock(mutex_);
 }
 
-Found CaptionIndex::search(std::string_view words, const Lectures& lectures) {
-  Query query{Sought::in(words)};
+Found CaptionIndex::search(std::string_view words, const Lectures& lectures,
+                           std::string_view language) {
+  Query query{.words = Sought::in(words), .language = language};
   for (const Sought& word : query.words) query.pattern += word.pattern();
   Found found;
   const auto lock = take_lock();
@@ -117,15 +124,19 @@ CaptionIndex::Row CaptionIndex::find_moments(const Lecture& lecture, const Query
       if (row < from) continue;
       const Row track = (row - first_row(lecture.id)) >> kStretchBits;
       std::set<Frame>& frames = frames_by_track[track];
-      database.run(
-          "SELECT * FROM stretches WHERE row = ?", {row}, [&](Row, std::string_view stretch) {
-            for (const auto& [begin, text] : passages_with(query.words, stretch)) {
-              const Frame frame =
-                  std::clamp(begin, lecture.bounds().first, lecture.bounds().end - 1);
-              frames.insert(frame);
-              moments.emplace(frame, Moment{frame, text, lecture.captions.at(track).language});
-            }
-          });
+      database.run("SELECT * FROM stretches WHERE row = ?", {row},
+                   [&](Row, std::string_view stretch) {
+                     for (const auto& [begin, text] : passages_with(query.words, stretch)) {
+                       const Frame frame =
+                           std::clamp(begin, lecture.bounds().first, lecture.bounds().end - 1);
+                       frames.insert(frame);
+                       const Moment moment{frame, text, lecture.captions.at(track).language};
+                       Moment& kept = moments.emplace(frame, moment).first->second;
+                       if (likeness(moment.language, query.language) >
+                           likeness(kept.language, query.language))
+                         kept = moment;
+                     }
+                   });
       from = row + 1;
       if (frames.size() < kMostMomentsOfALecture) continue;
       if (track + 1 == std::ssize(lecture.captions)) return from;

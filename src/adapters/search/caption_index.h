@@ -47,8 +47,9 @@ class CaptionIndex {
   explicit CaptionIndex(Read read);
 
   // The passages of `lectures`, which go by rising id, that hold all the words. It never waits for
-  // the storage. For one thread.
-  Found search(std::string_view words, const Lectures& lectures);
+  // the storage. For one thread. Of tracks that share a moment, one in `language` gives it, or
+  // else the first.
+  Found search(std::string_view words, const Lectures& lectures, std::string_view language = {});
 
  private:
   using Row = std::int64_t;
@@ -67,6 +68,7 @@ class CaptionIndex {
   struct Query {
     std::vector<Sought> words;
     std::string pattern;
+    std::string_view language;
   };
 
   std::unique_lock<std::mutex> take_lock();

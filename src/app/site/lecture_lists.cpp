@@ -108,7 +108,7 @@ HttpResponse list_moments(const DiskLibrary& library, search::CaptionIndex& capt
     if ((course.empty() || lecture->in_course(course)) && is_listed(*lecture, grant))
       open.push_back(lecture);
   }
-  search::Found found = captions.search(query["words"], open);
+  search::Found found = captions.search(query["words"], open, query["language"]);
   if (found.lectures.empty() && may_lack_some(*catalogue, grant)) ++found.unread;
   const auto courses = course.empty() ? grant.courses : std::vector{course};
   std::ranges::stable_sort(found.lectures, {},

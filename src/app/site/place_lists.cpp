@@ -23,8 +23,8 @@ struct Allowance {
 };
 
 constexpr Allowance kOfAll{PlaceLists::kReadsASecond, 250ms};
-// Four pages at once, which is less than the edge's burst.
-constexpr Allowance kOfAStudent{50, 3s};
+// The five pages that a course's page reads at once, which is less than the edge's burst.
+constexpr Allowance kOfAStudent{50, 4s};
 
 net::HttpResponse too_many() {
   return net::text_response(429, "Too many requests at once: try again shortly");
@@ -45,12 +45,7 @@ std::set<LectureId> parse_ids(std::string_view text) {
 nlohmann::json latest_place(const PositionRecord& record) {
   const auto places = record.shown();
   if (places.empty()) return nullptr;
-  nlohmann::json latest{{"frame", places.front().frame},
-                        {"time", places.front().time / (1s / 1us)}};
-  const auto furthest =
-      std::ranges::max_element(places, {}, [](const auto& place) { return place.frame; });
-  if (furthest != places.begin()) latest["furthest"] = furthest->frame;
-  return latest;
+  return {{"frame", places.front().frame}, {"time", places.front().time / (1s / 1us)}};
 }
 
 }  // namespace

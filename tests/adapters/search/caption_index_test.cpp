@@ -31,8 +31,8 @@ class CaptionIndexTest : public media::ScratchTest {
 
   Found search(const std::string& words, const Lectures& lectures, std::size_t unread = 0) {
     Found found;
-    EXPECT_TRUE(
-        eventually([&] { return (found = index_.search(words, lectures)).unread == unread; }));
+    EXPECT_TRUE(eventually(
+        [&] { return (found = index_.search(words, lectures, preferred)).unread == unread; }));
     return found;
   }
 
@@ -44,6 +44,8 @@ class CaptionIndexTest : public media::ScratchTest {
     return all;
   }
 
+  std::string preferred;
+
  private:
   int files_ = 0;
   CaptionIndex index_{
@@ -54,6 +56,17 @@ TEST_F(CaptionIndexTest, ATrackThatATrimHasEmptiedHidesNoOther) {
   const auto both = lecture(1, {"vector"});
   both->captions.push_back({"es", lecture(1, {})->captions.at(0).file});
   EXPECT_THAT(seconds("vector", {both}), ElementsAre(0));
+}
+
+TEST_F(CaptionIndexTest, AMomentOfSeveralTracksComesInTheStudentsLanguage) {
+  const auto all = lecture(1, {"Newton"});
+  for (const char* tag : {"es-MX", "es-ES"})
+    all->captions.push_back({tag, all->captions.at(0).file});
+  for (const auto& [wanted, given] : std::map<std::string, std::string>{
+           {"", "en"}, {"fr", "en"}, {"es", "es-MX"}, {"es-ES", "es-ES"}}) {
+    preferred = wanted;
+    EXPECT_EQ(search("newton", {all}).lectures.at(0).moments.at(0).language, given);
+  }
 }
 
 TEST_F(CaptionIndexTest, FindsWordsAsStudentsTypeThem) {

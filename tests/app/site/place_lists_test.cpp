@@ -55,6 +55,13 @@ TEST_F(PlaceListsTest, ACrowdGetsNoMoreOfTheStoreThanItsAllowance) {
   EXPECT_NEAR(refused, 5000, 150);
 }
 
+TEST_F(PlaceListsTest, AStudentMayReadFivePagesAtOnce) {
+  std::string page = "1";
+  for (int id = 2; id <= 48; ++id) page += "," + std::to_string(id);
+  for (int read = 0; read < 5; ++read) EXPECT_EQ(get(page).status, 200);
+  EXPECT_EQ(get(page).status, 429);
+}
+
 TEST_F(PlaceListsTest, OneStudentLeavesTheOthersTheirShare) {
   for (const char* his : {"1,2", "3,4,5,6"}) {
     for (int turn = 0; turn < 100; ++turn, now += 100ms) {

@@ -18,7 +18,12 @@ import panelStyles from "./panels.css";
 import { PlaceNotice } from "./place-notice.js";
 import styles from "./player.css";
 import markup from "./player.html";
-import { loadPreferences, type Preferences, storePreferences } from "./preferences.js";
+import {
+  loadPreferences,
+  type Preferences,
+  preferredLanguage,
+  storePreferences,
+} from "./preferences.js";
 import { Scrubber } from "./scrubber.js";
 import { Settings } from "./settings.js";
 import { ignoreStrayClicks } from "./stray-clicks.js";
@@ -68,8 +73,7 @@ export class Controls implements Commands {
     this.frame = this.part("frame");
     this.frame.lang = LANGUAGE;
     translate(root);
-    // English is also for all whose own language the pages lack, so it says nothing of the student.
-    if (LANGUAGE !== "en") this.preferences.language ??= LANGUAGE;
+    this.preferences.language = preferredLanguage();
     const seek = (frame: number): void => this.seek(() => frame);
     this.mirror = new Mirror(this.part("picture"), this.part("mirror"), () => this.togglePlay());
     this.layout = new Layout(this.frame, this.part("screen"), this.mirror);
@@ -177,6 +181,13 @@ export class Controls implements Commands {
     this.speed.value = String(speed);
     this.prefer({ speed });
     void this.owner.session?.setSpeed(speed);
+  }
+
+  /** Takes over what the student has chosen in the browser's own controls. */
+  keepSettingsOf({ muted, volume, playbackRate }: HTMLVideoElement): void {
+    const off = (speed: number): number => Math.abs(speed - 100 * playbackRate);
+    this.prefer({ muted, volume });
+    this.setSpeed(SPEEDS.reduce((best, speed) => (off(speed) < off(best) ? speed : best)));
   }
 
   keepQuality({ quality }: Session): void {

@@ -1,7 +1,7 @@
-// The rules of an edge's search through captions (docs/lectures.md).
+// The rules of an edge's search through captions (docs/lectures.md), but any part of a word counts:
+// many languages join particles, articles or other words to the one that is sought.
 
 const CUES_OF_A_PASSAGE = 5;
-const SHORTEST_PREFIX = 4;
 const PLAIN_LETTERS: Record<string, string> = {
   ł: "l",
   ø: "o",
@@ -15,9 +15,9 @@ const PLAIN_LETTERS: Record<string, string> = {
 };
 const LEFT_OUT = /[\u0300-\u036f]|(?=\p{Mn})[\u0590-\u065f]|\u0670|[\u0640\p{Cf}'’]/gu;
 const UNSPACED =
-  /[\p{sc=Han}\p{sc=Hira}\p{sc=Kana}ー\p{sc=Thai}\p{sc=Laoo}\p{sc=Khmr}\p{sc=Mymr}]/gu;
+  /[\p{sc=Han}\p{sc=Hira}\p{sc=Kana}ー\p{sc=Thai}\p{sc=Laoo}\p{sc=Khmr}\p{sc=Mymr}]+/gu;
 
-/** Its words, without case and accents. In a script with no spaces, each character is one. */
+/** Its words, without case and accents. A run in a script with no spaces is one. */
 function termsIn(text: string): string[] {
   const folded = text
     .normalize("NFKD")
@@ -63,12 +63,7 @@ export class Matches {
   }
 
   private foundIn(text: string): string[] {
-    const parts = text.replace(/['’]/g, " ");
-    const terms = termsIn(parts === text ? text : `${text} ${parts}`);
-    return this.words.filter((word) =>
-      [...word].length < SHORTEST_PREFIX
-        ? terms.includes(word)
-        : terms.some((term) => term.startsWith(word)),
-    );
+    const folded = termsIn(text).join(" ");
+    return this.words.filter((word) => folded.includes(word));
   }
 }

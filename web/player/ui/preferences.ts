@@ -1,6 +1,7 @@
 import { NORMAL_SPEED, SPEEDS } from "../core/protocol.js";
 import { asQuality, type Quality } from "../quality.js";
 import { recall, remember } from "../storage.js";
+import { LANGUAGE } from "../words/words.js";
 
 export interface Preferences {
   speed: number;
@@ -25,6 +26,12 @@ export function loadPreferences(): Preferences {
     language: typeof language === "string" ? language : undefined,
     quality: asQuality(quality),
   };
+}
+
+/** The student's choice of captions, or else the page's language. */
+export function preferredLanguage(): string | undefined {
+  // English is also for all whose own language the pages lack, so it says nothing of the student.
+  return loadPreferences().language ?? (LANGUAGE === "en" ? undefined : LANGUAGE);
 }
 
 /** The others may have been changed in another tab. */

@@ -92,3 +92,51 @@ test("once WebSockets work again, the usual player goes on from there and saves"
   assert((await viewer.pauseAndSave()) >= 10);
   assert(await page.locator("#plain").isHidden());
 });
+
+/** HLS plays, and WebSockets have just begun to work. Plays for these `reasons` find no room. */
+async function aboutToReturn(t: TestContext, student: string, reasons: string[]): Promise<Viewer> {
+  const script = `window.refusals = 0;
+  window.WebSocket = class extends WebSocket {
+    constructor(address, protocols) {
+      const url = new URL(window.allowed ? address : address.replace("/v1/watch", "/refused"));
+      const first = url.searchParams.get("first");
+      url.search = "";
+      super(url, protocols);
+      if (first) this.addEventListener("open", () => this.send(first));
+    }
+    send(text) {
+      const { reason, request } = JSON.parse(text);
+      if (!${JSON.stringify(reasons)}.includes(reason)) return super.send(text);
+      refusals++;
+      const data = JSON.stringify({ type: "refused", request, reason: "no_slot", retry_ms: 500 });
+      setTimeout(() => this.dispatchEvent(new MessageEvent("message", { data })));
+    }
+  }`;
+  const viewer = await open(t, student, script);
+  await viewer.page.locator("#start").click();
+  await loadedAt(viewer);
+  await viewer.page.evaluate("window.firstPlain = player.plain; window.allowed = true");
+  return viewer;
+}
+
+test("it plays on while the cluster has no room for the usual player", async (t) => {
+  const { page } = await aboutToReturn(t, "eva", ["seek", "start"]);
+  await until(page, "refusals > 0");
+  await page.waitForTimeout(500);
+  assert(await page.evaluate("player.plain === firstPlain && !player.paused"));
+});
+
+test("it plays again if the room is gone when the usual player asks", async (t) => {
+  const { page } = await aboutToReturn(t, "fay", ["start"]);
+  await until(page, "refusals > 0 && player.plain !== undefined && !player.paused");
+});
+
+test("the usual player takes over what was chosen in the browser's controls", async (t) => {
+  const viewer = await aboutToReturn(t, "gus", []);
+  await viewer.page
+    .locator("#plain")
+    .evaluate((video) => void Object.assign(video, { muted: true, volume: 0.5, playbackRate: 3 }));
+  await viewer.watch(1);
+  const chosen = `["muted", "volume", "speed"].map((name) => player.controls.preferences[name])`;
+  assert.deepEqual(await viewer.page.evaluate(chosen), [true, 0.5, 200]);
+});

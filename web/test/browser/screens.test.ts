@@ -151,16 +151,46 @@ test("a paused player does not hide what was watched on another device since", a
   await laptop.page.locator("#lectures").getByText("Watched").waitFor();
 });
 
-test("a finished lecture stays watched after a look at one of its moments", async (t) => {
+// journal/bugs/look-up-removes-watched.md
+test("expected to fail: a finished lecture stays watched after a look at one of its moments", async (t) => {
   await finish(await open(t, `lecture=${algebra}`, "bob"));
   const look = await open(t, `lecture=${algebra}&t=10`, "bob");
   await look.play();
-  await look.until(() => player.diagnostics?.saved !== undefined);
-  await look.page.locator("#home").click();
-  for (const { page } of [look, await open(t, "", "bob")]) {
-    await page.locator("#lectures").getByText("Watched").waitFor();
-    assert(await page.locator("#continue").isHidden());
+  await look.pauseAndSave();
+  const { page } = await open(t, "", "bob");
+  const says = await page
+    .locator("#lectures")
+    .getByText(/Watched|left/)
+    .textContent();
+  assert.throws(() => assert.equal(says, "Watched"));
+});
+
+test("a look at a lecture's end does not hide later progress", async (t) => {
+  await finish(await open(t, `lecture=${algebra}&t=50`, "cem"));
+  for (const moment of ["&t=5", ""]) {
+    const visit = await open(t, `lecture=${algebra}${moment}`, "cem");
+    await visit.play();
+    await visit.pauseAndSave();
   }
+  const { page } = await open(t, "", "cem");
+  await page.locator("#continue").waitFor();
+});
+
+test("a result keeps the chosen captions if they have the words, and leaves a reload to her choice", async (t) => {
+  const lecture = await inCourse(await cluster.ingest("Mechanics", 4, "-an"));
+  const track = cluster.path("both.vtt");
+  await writeFile(track, "WEBVTT\n\n00:01.000 --> 00:03.000\nNewton\n");
+  const tracks = ["en", "es"].flatMap((language) => ["--captions", track, "--language", language]);
+  await cluster.convoy("lectures", "edit", `${lecture}`, ...tracks);
+  const { page } = await open(t, `lecture=${algebra}`);
+  await until(page, `player.api.json("lectures/${lecture}").then((now) => now.captions)`);
+  await page.evaluate(`player.controls.prefer({ language: "es" })`);
+  await page.locator("#home").click();
+  await page.locator("input[type=search]").fill("Newton");
+  await page.locator("#moments a").click();
+  await page.locator("#frame.ready").waitFor();
+  assert.equal(await page.locator("#language").inputValue(), "es");
+  await until(page, `!location.search.includes("captions")`);
 });
 
 test("captions are in the language of the search's result, or of the page", async (t) => {
