@@ -53,6 +53,12 @@ def rewrite(description, **changes):
     description.write_text(json.dumps({**file, "checksum": zlib.crc32(text.encode())}))
 
 
+def waiting_upload(name):
+    record = dict.fromkeys(("course", "course_title", "filename", "title", "claim", "problem"), "")
+    record |= dict.fromkeys(("release", "created", "changed", "beat", "progress", "failures", "lecture"), 0)
+    return record | {"id": name, "state": "waiting", "length": 1, "offset": 1, "warnings": []}
+
+
 def large_folder(folder):
     """A copy of FORMAT_1 with 40 MB of frames."""
     shutil.copytree(FORMAT_1, folder)
@@ -342,9 +348,7 @@ class BucketTest(unittest.TestCase):
         return old
 
     def test_a_copy_brings_all_that_studios_keep_and_fails_if_any_stays_behind(self):
-        record = dict.fromkeys(("course", "course_title", "filename", "title", "claim", "problem"), "")
-        record |= dict.fromkeys(("release", "created", "changed", "beat", "progress", "failures", "lecture"), 0)
-        record |= {"id": "b" * 32, "state": "waiting", "length": 1, "offset": 1, "warnings": []}
+        record = waiting_upload("b" * 32)
         keys = ["figures/100000", "viewings/07/500000", "viewings/new/1.1", "visits/1", f"originals/{record['id']}/{0:013}"]
         objects = {**dict.fromkeys(keys, b"1"), f"uploads/{record['id']}": json.dumps(record).encode()}
         old = self.studios_folder(objects)
@@ -358,6 +362,22 @@ class BucketTest(unittest.TestCase):
         self.store.request("PUT", f"lectures/{keys[0]}", "--data", "4")
         result = self.cluster.run("lectures", "copy", old, check=False)
         self.assertEqual((result.returncode, keys[0] in result.stderr), (2, True))
+
+    def test_a_second_copy_stops_an_upload_that_the_folder_has_dropped(self):
+        cancelled, taken, native = "b" * 32, "c" * 32, "d" * 32
+        records = {f"uploads/{name}": json.dumps(waiting_upload(name)).encode() for name in (UPLOAD, cancelled, taken)}
+        old = self.studios_folder(records | {f"originals/{name}/{0:013}": b"1" for name in (cancelled, taken)})
+        self.cluster.run("lectures", "copy", old)
+        for record in waiting_upload(native), waiting_upload(taken) | {"state": "converting"}:
+            (self.folder / "record").write_text(json.dumps(record))
+            self.store.request("PUT", f"lectures/uploads/{record['id']}", "-T", self.folder / "record").check_returncode()
+        for key in records:
+            (old / key).unlink()
+        result = self.cluster.run("lectures", "copy", old, check=False)
+        names = UPLOAD, cancelled, taken, native
+        self.assertEqual((result.returncode, [name for name in names if name in result.stderr]), (2, [cancelled, taken]))
+        states = [json.loads(self.store.request("GET", f"lectures/uploads/{name}").stdout)["state"] for name in names]
+        self.assertEqual(states, ["waiting", "failed", "converting", "waiting"])
 
     def test_a_copy_checks_an_original_and_revives_none(self):
         old = self.studios_folder({})

@@ -38,6 +38,16 @@ bool ObjectCopy::carry(const std::string& key, const std::function<void()>& prep
   return true;
 }
 
+bool ObjectCopy::is_orphan(const std::string& key) const {
+  return !from_.get(key) && to_.get(note_key(key));
+}
+
+bool ObjectCopy::is_untouched(const std::string& key) const {
+  const auto note = to_.get(note_key(key));
+  const auto target = to_.get(key);
+  return note && target && note->bytes.find(hash_of(target->bytes)) != std::string::npos;
+}
+
 void ObjectCopy::overwrite(const std::string& key, std::string_view bytes) const {
   for (std::optional<std::string> tag; !to_.put_if(key, bytes, tag);) {
     const auto present = to_.get(key);

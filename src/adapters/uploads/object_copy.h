@@ -13,6 +13,10 @@ class ObjectCopy {
 
   // False, and no change, if it has changed in both. `prepare` comes between read and write.
   bool carry(const std::string& key, const std::function<void()>& prepare = {}) const;
+  // Whether an earlier copy brought it, or began to, and its source no longer has it.
+  bool is_orphan(const std::string& key) const;
+  // Whether it is still as a copy brought it.
+  bool is_untouched(const std::string& key) const;
   // Whatever is there.
   void overwrite(const std::string& key, std::string_view bytes) const;
   // Calls `copy` unless an earlier call for that name has returned.

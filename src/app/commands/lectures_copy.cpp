@@ -43,6 +43,10 @@ class LibraryCopy {
       problems_.emplace_back("the folder keeps changing; stop its studios, and copy again");
       break;
     }
+    if (has(uploads::kRecords)) {
+      for (const std::string& id : to_.names(uploads::kRecords))
+        attempt(uploads::kRecords + id, [&] { stop_if_dropped(id); });
+    }
     if (has(uploads::kViewings)) hand_over_viewings();
     if (!problems_.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(problems_, "\n")));
   }
@@ -137,6 +141,34 @@ class LibraryCopy {
     if (old_uploads_.for_each_part(id, [](const auto&...) {}) < upload->offset)
       throw std::runtime_error("a part of it is missing from the folder");
     copy_parts(id);
+  }
+
+  // A cancelled upload leaves no record. That proves too little to delete its copy, which fails
+  // instead: no studio then publishes it, unless its teacher asks.
+  void stop_if_dropped(const std::string& id) const {
+    const std::string key = uploads::kRecords + id;
+    if (!copy_.is_orphan(key)) return;
+    const Uploads new_uploads(to_);
+    const auto upload = new_uploads.find(id);
+    if (!upload) return;
+    const bool untouched = copy_.is_untouched(key);
+    const bool queued = upload->state == State::kWaiting || upload->state == State::kConverting;
+    const bool published_there = upload->state == State::kDone && !untouched &&
+                                 !uploads::was_removed(bucket_, upload->lecture);
+    const auto came_of_it = [&](LectureId made) { return folder_.describe(made).original == id; };
+    if ((!queued && !published_there) || std::ranges::any_of(folder_.list(), came_of_it)) return;
+    const auto left = new_uploads.change(id, [&](uploads::Upload& latest) {
+      if (!untouched || latest.state != upload->state || latest.beat != upload->beat) return false;
+      latest.state = State::kFailed;
+      latest.problem = "it seems to have been cancelled while the library was moved";
+      return true;
+    });
+    throw std::runtime_error(fmt::format(
+        "{:?} of course {:?} is gone from the folder, as if cancelled; {}", upload->title,
+        upload->course,
+        left && left->state == State::kFailed
+            ? "in the bucket it is now a failed upload, which its teacher may try again"
+            : "a studio has taken it up in the bucket, so cancel it or remove its lecture there"));
   }
 
   void hand_over_viewings() const {
