@@ -337,6 +337,23 @@ Cues extract_captions(const Source& source, const Track& track, const fs::path& 
   return convert_captions(std::move(arguments), scratch, track.codec);
 }
 
+std::size_t repeated_bytes(const Cues& cues) {
+  // What to_subtitle_script adds.
+  constexpr std::int64_t kSeparatorBytes = 6;
+  constexpr std::int64_t kEscapeBytes = 4;
+  std::map<std::int64_t, std::int64_t> changes;
+  for (const Cue& cue : cues) {
+    const auto escapes = std::ranges::count(cue.text, '{') + std::ranges::count(cue.text, '\\');
+    const std::int64_t bytes = std::ssize(cue.text) + kSeparatorBytes + escapes * kEscapeBytes;
+    changes[cue.begin_ms] += bytes;
+    changes[cue.end_ms] -= bytes;
+  }
+  std::int64_t shown = 0;
+  std::size_t all = 0;
+  for (const auto& [ms, change] : changes) all += std::abs(shown += change);
+  return all;
+}
+
 void check_caption_size(const Cues& cues) {
   std::map<std::int64_t, std::int64_t> changes;  // In the bytes that show.
   for (const Cue& cue : cues) {
@@ -344,16 +361,15 @@ void check_caption_size(const Cues& cues) {
     changes[cue.end_ms] -= std::ssize(cue.text);
   }
   std::size_t shown = 0;
-  std::size_t all = 0;
   for (const auto& [ms, change] : changes) {
-    all += shown += change;
+    shown += change;
     if (shown > kMaxShownBytes) {
       throw std::runtime_error(
           fmt::format("at {} it shows over {} KiB of text at once; check its cues' times",
                       clock_text(static_cast<double>(ms) / 1000), kMaxShownBytes >> 10));
     }
   }
-  if (all > kMaxCaptionTextBytes)
+  if (repeated_bytes(cues) > kMaxCaptionTextBytes)
     throw std::runtime_error("too many of its cues overlap; check their times");
 }
 

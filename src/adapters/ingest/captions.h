@@ -7,8 +7,7 @@ namespace convoy::media {
 inline constexpr std::size_t kMaxCaptionBytes = 4 << 20;
 // Of the cues that show at one moment.
 inline constexpr std::size_t kMaxShownBytes = 16 << 10;
-// Of one track with each cue counted again whenever another comes or goes beside it, and of all
-// that a lecture stores.
+// Of all a lecture's tracks, as they are stored and by repeated_bytes().
 inline constexpr std::size_t kMaxCaptionTextBytes = 16 << 20;
 
 struct Cue {
@@ -33,6 +32,8 @@ Cues convert_captions(Arguments arguments, const std::filesystem::path& scratch,
 Cues extract_captions(const Source& source, const Track& track,
                       const std::filesystem::path& scratch, Warnings& warnings);
 
+// With each cue counted again whenever another comes or goes beside it, as an MP4 needs.
+std::size_t repeated_bytes(const Cues& cues);
 // Throws if they pass the limits above.
 void check_caption_size(const Cues& cues);
 // The same, and if a lecture of this length shows none of them. Warns of those that it never shows.

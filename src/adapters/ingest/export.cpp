@@ -23,7 +23,8 @@ void write_mp4(const Storage& storage, Lecture whole, const fs::path& output) {
   for (CaptionTrack& track : whole.captions) track = {track.language, whole_file(track)};
   const Unpacked unpacked{whole, output.parent_path()};
   unpacked.write_rendition(reader_of(storage, whole.id), largest_picture(whole.recording));
-  unpacked.write_texts(storage);
+  // Whatever an earlier release has stored must come out.
+  unpacked.write_texts(storage, std::numeric_limits<std::size_t>::max());
   unpacked.mux_mp4({"-metadata", "title=" + whole.title, "-b:a", "128k"}, output);
 }
 

@@ -47,7 +47,6 @@ class Changes {
     if (request.courses) request_.courses = checked_courses(*request.courses);
     request_.added_courses = checked_courses(request.added_courses);
     request_.removed_courses = checked_courses(request.removed_courses);
-    for (std::string& language : request_.removed_languages) language = checked_language(language);
     for (const CaptionFile& captions : request.captions) read(captions);
   }
 
@@ -93,7 +92,8 @@ class Changes {
       std::erase(lecture.sources, digest_);
       lecture.sources.push_back(digest_);
     }
-    for (const std::string& language : request_.removed_languages) {
+    for (const std::string& name : request_.removed_languages) {
+      const std::string language = stored_language(lecture, name);
       if (std::erase_if(lecture.captions, [&](auto& old) { return old.language == language; }) ==
           0) {
         throw std::runtime_error(fmt::format("it has no captions in language {}", language));

@@ -43,10 +43,12 @@ std::string time_text(std::int64_t ticks) {
 
 }  // namespace
 
-std::string to_subtitle_script(const Cues& cues) {
-  check_caption_size(cues);
+std::string to_subtitle_script(const Cues& cues, std::size_t room) {
+  if (repeated_bytes(cues) > room) throw std::runtime_error("too many cues overlap");
+  std::vector<std::string> scripted(cues.size());
   std::map<std::int64_t, std::vector<std::size_t>> turns;  // The cues that begin or end then.
   for (std::size_t cue = 0; cue < cues.size(); ++cue) {
+    scripted[cue] = script_text(cues[cue].text);
     for (const std::int64_t ms : {cues[cue].begin_ms, cues[cue].end_ms}) {
       turns[(ms + 5) / 10].push_back(cue);
     }
@@ -55,9 +57,9 @@ std::string to_subtitle_script(const Cues& cues) {
   std::set<std::size_t> shown;
   std::int64_t since = 0;
   for (const auto& [time, turning] : turns) {
-    std::vector<std::string> texts;
+    std::vector<std::string_view> texts;
     texts.reserve(shown.size());
-    for (const std::size_t cue : shown) texts.push_back(script_text(cues[cue].text));
+    for (const std::size_t cue : shown) texts.emplace_back(scripted[cue]);
     if (!texts.empty()) {
       script += fmt::format("Dialogue: 0,{},{},Default,,0,0,0,,{}\n", time_text(since),
                             time_text(time), fmt::join(texts, "{\\r}\\N"));

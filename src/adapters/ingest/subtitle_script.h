@@ -6,6 +6,7 @@ namespace convoy::media {
 
 // The cues in SubStation Alpha, from which FFmpeg makes an MP4's subtitles with the same words.
 // MP4 shows one cue at a time, so those that overlap are shown together. Times are to 10 ms.
-std::string to_subtitle_script(const Cues& cues);
+// Throws if their repeated_bytes() pass `room`.
+std::string to_subtitle_script(const Cues& cues, std::size_t room = kMaxCaptionTextBytes);
 
 }  // namespace convoy::media

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "adapters/ingest/captions.h"
+#include "adapters/ingest/text.h"
 
 namespace convoy::media {
 namespace {
@@ -21,14 +22,24 @@ const std::string& whole_file(const CaptionTrack& track) {
   return track.untrimmed_file.empty() ? track.file : track.untrimmed_file;
 }
 
+std::string stored_language(const Lecture& lecture, const std::string& name) {
+  const bool stored = std::ranges::count(lecture.captions, name, &CaptionTrack::language) != 0;
+  return stored ? name : checked_language(name);
+}
+
 void check_room_for_captions(const Lecture& lecture, const Storage& storage,
                              const Storage::Draft& draft) {
   std::size_t bytes = 0;
   for (const CaptionTrack& track : lecture.captions) {
-    bytes += read_captions_file(lecture, storage, draft, whole_file(track)).size();
+    const std::string text = read_captions_file(lecture, storage, draft, whole_file(track));
+    // A damaged track must not keep others from being added.
+    const Cues cues = text.starts_with("WEBVTT") ? from_webvtt(text) : Cues();
+    bytes += std::max(text.size(), repeated_bytes(cues));
     if (lecture.captions.size() > kMaxTracks || bytes > kMaxCaptionTextBytes) {
-      throw TooManyCaptions(fmt::format("a lecture may have {} caption tracks, of {} MiB together",
-                                        kMaxTracks, kMaxCaptionTextBytes >> 20));
+      throw TooManyCaptions(
+          fmt::format("a lecture may have {} caption tracks, of {} MiB together, "
+                      "where cues that overlap count repeatedly",
+                      kMaxTracks, kMaxCaptionTextBytes >> 20));
     }
   }
 }

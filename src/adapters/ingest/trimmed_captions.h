@@ -11,6 +11,9 @@ struct TooManyCaptions : std::runtime_error {
 // The file that has all its cues.
 const std::string& whole_file(const CaptionTrack& track);
 
+// For finding a track: as checked_language, but any name that the lecture has stands.
+std::string stored_language(const Lecture& lecture, const std::string& name);
+
 // For an edit that adds captions. Throws if the lecture now has more than it may.
 void check_room_for_captions(const Lecture& lecture, const Storage& storage,
                              const Storage::Draft& draft);

@@ -116,9 +116,19 @@ void Unpacked::write_rendition(const ReadRange& read, Rendition rendition) const
               });
 }
 
-void Unpacked::write_texts(const Storage& storage) const {
-  for (const CaptionTrack& track : lecture.captions)
-    write_file(folder / track.file, to_subtitle_script(kept_cues(storage, lecture, track)));
+void Unpacked::write_texts(const Storage& storage, std::size_t room) const {
+  for (const CaptionTrack& track : lecture.captions) {
+    const Cues cues = kept_cues(storage, lecture, track);
+    std::string script;
+    try {
+      script = to_subtitle_script(cues, room);
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(
+          fmt::format("captions in language {}: {}", track.language, error.what()));
+    }
+    write_file(folder / track.file, script);
+    room -= repeated_bytes(cues);
+  }
   write_file(folder / kChapters, chapter_file_of(lecture));
 }
 

@@ -13,8 +13,8 @@ struct Unpacked {
 
   // The largest picture's brings the sound. Throws at a damaged frame.
   void write_rendition(const ReadRange& read, Rendition rendition) const;
-  // The captions and the chapters.
-  void write_texts(const Storage& storage) const;
+  // The captions and the chapters. Throws if all tracks' repeated_bytes() pass `room`.
+  void write_texts(const Storage& storage, std::size_t room = kMaxCaptionTextBytes) const;
 
   std::filesystem::path picture_file(Rendition rendition) const;
   Arguments picture_input(Rendition rendition) const;

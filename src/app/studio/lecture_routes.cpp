@@ -65,8 +65,10 @@ net::HttpResponse LectureRoutes::serve(const Call& call, const std::string& cour
   }
   if (part != "/captions") throw no_such_route();
   require_owned(old, course);
-  const std::string language =
-      or_invalid([&] { return media::checked_language(call.parameter("language")); });
+  const std::string language = or_invalid([&] {
+    const std::string name = call.parameter("language");
+    return method == "PUT" ? media::checked_language(name) : stored_language(old, name);
+  });
   if (method == "PUT") return put_captions(call, course, old, language);
   const auto track = std::ranges::find(old.captions, language, &CaptionTrack::language);
   const bool repeated =

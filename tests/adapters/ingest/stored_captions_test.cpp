@@ -1,5 +1,6 @@
 // What is taken as captions is stored in full, within limits, and is read back as it was.
 
+#include "adapters/ingest/export.h"
 #include "adapters/ingest/fixture.h"
 #include "adapters/ingest/subtitle_script.h"
 #include "adapters/ingest/text.h"
@@ -24,6 +25,21 @@ class StoredCaptions : public IngestTest {
     return ingest(folder, {.file = make("a.wav", "-f lavfi -i sine=d=8"),
                            .captions = {{scratch / "given", "en"}}})
         .lecture;
+  }
+  // Unchecked, as release 0.5.0 may have stored them.
+  Lecture old_lecture_with(const Cues& cues, const std::vector<std::string>& languages) {
+    const LectureId id = lecture_with(to_webvtt({{0, 1000, "a"}})).id;
+    const Storage::Draft draft(folder);
+    return folder.change(id, draft, [&](Lecture& latest) {
+      latest.captions.clear();
+      for (const std::string& language : languages)
+        latest.captions.push_back({language, write_captions(draft.path(), to_webvtt(cues))});
+    });
+  }
+  static Cues overlapping_signs(std::int64_t count) {
+    Cues cues;
+    for (std::int64_t ms = 0; ms < count; ++ms) cues.push_back({ms, 8000, "{"});
+    return cues;
   }
   Cues kept(const Lecture& lecture) { return kept_cues(folder, lecture, lecture.captions.at(0)); }
 
@@ -69,6 +85,39 @@ TEST_F(StoredCaptions, OverlapsThatMultiplyTheTextAreRefusedAlsoIfTheyAreStoredA
   Warnings ignored;
   EXPECT_THROW(check_captions(cues, 90'000, "en", ignored), std::runtime_error);
   EXPECT_THROW(to_subtitle_script(cues), std::runtime_error);
+}
+
+TEST_F(StoredCaptions, ARepeatedCueCountsWithItsEscapesAndItsSeparator) {
+  EXPECT_THROW(check_caption_size(overlapping_signs(5780)), std::runtime_error);
+}
+
+TEST_F(StoredCaptions, TheOverlapsOfAllTracksCountTogether) {
+  const Cues cues = overlapping_signs(1500);
+  const LectureId id = lecture_with(to_webvtt(cues)).id;
+  EXPECT_THAT(
+      [&] {
+        amend(folder, id, {.captions = {{scratch / "given", "de"}}});
+      },
+      ThrowsMessage<std::runtime_error>(HasSubstr("16 MiB together")));
+}
+
+TEST_F(StoredCaptions, NoCopyIsMadeOfStoredTracksThatOverlapTooMuchTogether) {
+  const Lecture lecture = old_lecture_with(overlapping_signs(1500), {"en", "de"});
+  const Unpacked unpacked{lecture, scratch};
+  EXPECT_THAT([&] { unpacked.write_texts(folder); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("language de")));
+}
+
+TEST_F(StoredCaptions, ALongCueThatIsStoredAlreadyIsExported) {
+  const std::string transcript(18'000, 'a');
+  export_mp4(folder, old_lecture_with({{0, 5000, transcript}}, {"en"}).id, scratch / "out.mp4");
+  EXPECT_NE(read_file(scratch / "out.mp4").find(transcript), std::string::npos);
+}
+
+TEST_F(StoredCaptions, ATrackIsRemovedByItsStoredNameThoughThatIsNoTag) {
+  const std::string name = "zh-x-lvariant-hk";
+  const LectureId id = old_lecture_with({{0, 1000, "a"}}, {name, "en"}).id;
+  EXPECT_TRUE(amend(folder, id, {.removed_languages = {name, "EN"}}).lecture.captions.empty());
 }
 
 TEST_F(StoredCaptions, TimecodeThatDropsNoNumbersRunsSlow) {
