@@ -68,7 +68,7 @@ bool attribute(LectureFigures& kept, const media::Lecture& lecture) {
 
 bool forget_erased(Figures& figures, LectureId lecture, const Erasures& erasures) {
   std::set<std::uint32_t> marks;
-  for (const auto& [student, time] : erasures) marks.insert(viewings::mark_of(student, lecture));
+  for (const auto& [student, erasure] : erasures) marks.insert(viewings::mark_of(student, lecture));
   return forget_students(figures, marks);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "adapters/media/lecture.h"
 #include "protocol/viewings/figures.h"
@@ -11,7 +12,15 @@
 namespace convoy::studio {
 
 // When each student was last erased, in seconds since 1970.
-using Erasures = std::map<std::uint64_t, std::int64_t>;
+struct Erasure {
+  std::int64_t time = 0;
+  std::set<std::uint64_t> rows;  // The ids of those that were stored by then, but dated later.
+
+  bool operator<(const Erasure& other) const {
+    return std::tie(time, rows) < std::tie(other.time, other.rows);
+  }
+};
+using Erasures = std::map<std::uint64_t, Erasure>;
 // By sender, the sequence numbers of batches that are stored but could not be read.
 using Unread = std::map<std::uint64_t, std::vector<std::uint64_t>>;
 

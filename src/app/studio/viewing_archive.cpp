@@ -15,7 +15,6 @@ using viewings::Batch;
 using viewings::Row;
 
 constexpr std::int64_t kHour = 3600;
-constexpr std::int64_t kDay = 24 * kHour;
 constexpr std::size_t kMostBytesAtOnce = 128 << 20;
 
 std::int64_t began(const Row& row) { return row.began_ms() / 1000; }
@@ -112,14 +111,15 @@ void keep_latest_revisions(std::vector<Row>& rows) {
 // Erasures are dated by a studio's clock, and the edge's may be ahead.
 std::int64_t began_for_studio(const Row& row) { return (row.began_ms() - row.lead_ms()) / 1000; }
 
-bool is_erased(const Row& row, const std::map<std::uint64_t, std::int64_t>& erasures) {
+bool is_erased(const Row& row, const Erasures& erasures) {
   const auto found = erasures.find(row.student());
-  return found != erasures.end() && began_for_studio(row) <= found->second + 1;
+  return found != erasures.end() &&
+         (began_for_studio(row) <= found->second.time + 1 || found->second.rows.contains(row.id()));
 }
 
 void scrub(const Objects& objects, const Erasures& erased, Failures& failures) {
   std::vector<std::string> folders{kBatches};
-  for (const auto& [student, time] : erased) {
+  for (const auto& [student, erasure] : erased) {
     if (std::ranges::count(folders, group_of(student)) == 0) folders.push_back(group_of(student));
   }
   for (const std::string& folder : folders) {
@@ -242,14 +242,12 @@ void ViewingArchive::file_rows(const std::string& key, const std::vector<std::st
   });
 }
 
-bool ViewingArchive::is_expired(std::int64_t time, std::int64_t now) const {
-  return time + summary_days_ * kDay <= now;
-}
-
 void ViewingArchive::attribute_figures(const media::Catalogue& catalogue) const {
   Failures failures(objects_);
   failures.attempt_each(kFigures, [&](const std::string& name) {
-    const auto lecture = catalogue.find(leading_number<LectureId>(name));
+    const auto id = leading_number<LectureId>(name);
+    const auto lecture =
+        catalogue.binned.contains(id) ? catalogue.binned.at(id) : catalogue.find(id);
     if (!lecture) return;
     change<viewings::LectureFigures>(objects_, kFigures + name,
                                      [&](auto& kept) { return attribute(kept, *lecture); });
@@ -262,13 +260,12 @@ viewings::LectureFigures ViewingArchive::figures_of(LectureId lecture) const {
   return decode<viewings::LectureFigures>(key, objects_.get(key));
 }
 
-std::vector<Row> ViewingArchive::rows_of(std::uint64_t student, std::int64_t now) const {
+std::vector<Row> ViewingArchive::rows_of(std::uint64_t student) const {
   const Erasures erased = erasures();
   Failures failures(objects_);
   std::vector<Row> rows = stored_rows(objects_, student, failures);
   failures.throw_first();
-  std::erase_if(
-      rows, [&](const Row& row) { return is_erased(row, erased) || is_expired(began(row), now); });
+  std::erase_if(rows, [&](const Row& row) { return is_erased(row, erased); });
   keep_latest_revisions(rows);
   return rows;
 }
@@ -276,8 +273,12 @@ std::vector<Row> ViewingArchive::rows_of(std::uint64_t student, std::int64_t now
 Erasures ViewingArchive::erasures() const {
   Erasures erasures;
   for (const std::string& name : objects_.names(kErased)) {
-    std::int64_t& time = erasures[leading_number<std::uint64_t>(name.substr(name.find('.') + 1))];
-    time = std::max(time, leading_number<std::int64_t>(name));
+    // TIME.STUDENT, or TIME.STUDENT.ROW
+    const std::string rest = name.substr(name.find('.') + 1);
+    Erasure& erasure = erasures[leading_number<std::uint64_t>(rest)];
+    erasure.time = std::max(erasure.time, leading_number<std::int64_t>(name));
+    if (const std::size_t dot = rest.find('.'); dot != std::string::npos)
+      erasure.rows.insert(leading_number<std::uint64_t>(rest.substr(dot + 1)));
   }
   return erasures;
 }
@@ -285,11 +286,15 @@ Erasures ViewingArchive::erasures() const {
 void ViewingArchive::erase(std::uint64_t student, std::int64_t now) const {
   Failures failures(objects_);
   // Whatever is stored came before the erasure, by whichever clock it is dated.
-  std::int64_t time = now;
-  for (const Row& row : stored_rows(objects_, student, failures))
-    time = std::max(time, began_for_studio(row));
-  objects_.put_if(fmt::format("{}{}.{}", kErased, time, student), "erased", std::nullopt);
-  scrub(objects_, {{student, time}}, failures);
+  Erasure erasure{.time = now};
+  for (const Row& row : stored_rows(objects_, student, failures)) {
+    if (began_for_studio(row) > now) erasure.rows.insert(row.id());
+  }
+  const std::string note = fmt::format("{}{}.{}", kErased, now, student);
+  objects_.put_if(note, "erased", std::nullopt);
+  for (const std::uint64_t row : erasure.rows)
+    objects_.put_if(fmt::format("{}.{}", note, row), "erased", std::nullopt);
+  scrub(objects_, {{student, erasure}}, failures);
   failures.throw_first();
 }
 

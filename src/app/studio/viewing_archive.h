@@ -26,14 +26,14 @@ class ViewingArchive {
 
   // As far as the batches are filed.
   viewings::LectureFigures figures_of(LectureId lecture) const;
-  std::vector<viewings::Row> rows_of(std::uint64_t student, std::int64_t now) const;
+  // All that are stored, however old.
+  std::vector<viewings::Row> rows_of(std::uint64_t student) const;
   // Their rows, and their marks in every lecture's figures. Also what edges send later about
   // connections from before now. If it throws, it has erased all that it could.
   void erase(std::uint64_t student, std::int64_t now) const;
 
  private:
   Erasures erasures() const;
-  bool is_expired(std::int64_t time, std::int64_t now) const;
   void file_rows(const std::string& key, const std::vector<std::string>& more,
                  const Erasures& known) const;
 

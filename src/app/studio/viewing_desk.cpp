@@ -40,8 +40,7 @@ viewings::Answer ViewingDesk::answer(const viewings::Question& question) const t
   }
   viewings::Answer answer;
   for (const std::uint64_t student : question.find()) {
-    for (viewings::Row& row : archive_.rows_of(student, std::time(nullptr)))
-      *answer.add_rows() = std::move(row);
+    for (viewings::Row& row : archive_.rows_of(student)) *answer.add_rows() = std::move(row);
   }
   for (const viewings::Row& row : answer.rows()) {
     const auto found = catalogue->lectures.find(row.lecture());

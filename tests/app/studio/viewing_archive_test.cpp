@@ -165,15 +165,14 @@ TEST_F(ViewingArchiveTest, ABatchCountsOnceThroughARepeatARivalOrACrashAtAnyStep
     }
   }
   EXPECT_EQ(table("17").at("spans").at(0).at("watched"), students);
-  while (students > 0) EXPECT_THAT(archive.rows_of(students--, kNow), SizeIs(1));
+  while (students > 0) EXPECT_THAT(archive.rows_of(students--), SizeIs(1));
 }
 
 TEST_F(ViewingArchiveTest, TheLatestRevisionOfARowIsFoundBeforeItIsFiled) {
   receive(batch(1));
   archive.file_batches(kNow);
   receive(batch(1));
-  EXPECT_THAT(archive.rows_of(1, kNow),
-              ElementsAre(testing::Property(&viewings::Row::revision, 2)));
+  EXPECT_THAT(archive.rows_of(1), ElementsAre(testing::Property(&viewings::Row::revision, 2)));
 }
 
 TEST_F(ViewingArchiveTest, AnErasureCoversWhatIsFiledWaitingOrStillAtAnEdge) {
@@ -189,12 +188,12 @@ TEST_F(ViewingArchiveTest, AnErasureCoversWhatIsFiledWaitingOrStillAtAnEdge) {
   archive.file_batches(kNow);
   EXPECT_THAT(marks(), SizeIs(1));
   receive(batch(1));
-  EXPECT_THAT(archive.rows_of(1, kNow), IsEmpty());
+  EXPECT_THAT(archive.rows_of(1), IsEmpty());
   archive.file_batches(kNow);
   EXPECT_FALSE(any_file_holds("edge of 1"));
-  EXPECT_THAT(archive.rows_of(65, kNow), SizeIs(1));
+  EXPECT_THAT(archive.rows_of(65), SizeIs(1));
   receive(batch(1, "17", kNow + 2));
-  EXPECT_THAT(archive.rows_of(1, kNow + 2), SizeIs(1));
+  EXPECT_THAT(archive.rows_of(1), SizeIs(1));
 }
 
 TEST_F(ViewingArchiveTest, AnErasureTakesTheStudentsMarkOutOfTheFigures) {
@@ -219,9 +218,10 @@ TEST_F(ViewingArchiveTest, SummariesExpireWhenTheirDaysHaveReallyPassed) {
   expiry.forget_summaries();
   clocks.wall = kNow * 1s;
   pass(14 * 24h, [&] { expiry.forget_summaries(); });
-  EXPECT_THAT(archive.rows_of(1, kNow + 14 * kDay - 1), SizeIs(1));
-  EXPECT_THAT(archive.rows_of(1, kNow + 14 * kDay), IsEmpty());
-  pass(24h, [&] { expiry.forget_summaries(); });
+  EXPECT_THAT(archive.rows_of(1), SizeIs(1));
+  pass(2h, [&] { expiry.forget_summaries(); });
+  EXPECT_THAT(archive.rows_of(1), IsEmpty());
+  pass(22h, [&] { expiry.forget_summaries(); });
   EXPECT_FALSE(any_file_holds("edge of 1") || any_file_holds("erased"));
 }
 
@@ -248,7 +248,7 @@ TEST_F(ViewingArchiveTest, ABatchThatAReadMissesCountsLaterAndOnce) {
   EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 5);
   const std::string key = std::exchange(objects.lagging, "");
   EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 6);
-  EXPECT_THAT(archive.rows_of(1, kNow), SizeIs(1));
+  EXPECT_THAT(archive.rows_of(1), SizeIs(1));
   objects.put_if(key, repeat, std::nullopt);
   EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 6);
 }
@@ -287,7 +287,7 @@ TEST_F(ViewingArchiveTest, AStudiosSlowClockChangesNoSummary) {
   viewings::Batch sent = batch(1);
   sent.set_sent_ms(kNow * 1000);
   archive.receive(sent, kNow - 30 * kDay);
-  EXPECT_THAT(archive.rows_of(1, kNow),
+  EXPECT_THAT(archive.rows_of(1),
               ElementsAre(testing::Property(&viewings::Row::began_ms, kNow * 1000)));
 }
 
@@ -332,12 +332,40 @@ TEST_F(ViewingArchiveTest, FiguresStayWithTheirRecordingAndCourseEvenThoseOfRele
   EXPECT_EQ(table("17").at("hidden"), true);
 }
 
+TEST_F(ViewingArchiveTest, FiguresOfRelease050StayWithTheRecordingOfALectureInTheBin) {
+  for (const int student : {1, 2, 3, 4, 5}) receive(batch(student, ""));
+  archive.file_batches(kNow);
+  archive.attribute_figures({.binned = {{kLecture, std::make_shared<media::Lecture>(lecture)}}});
+  EXPECT_EQ(table("17").at("hidden"), false);
+  ++lecture.recording.renditions[0].salt;
+  EXPECT_EQ(table("17").at("hidden"), true);
+}
+
+TEST_F(ViewingArchiveTest, AnOldSummaryIsShownForAsLongAsItIsStored) {
+  receive(batch(1, "17", kNow - 20 * kDay));
+  archive.file_batches(kNow);
+  pass(15 * 24h, [&] {
+    expiry.forget_summaries();
+    EXPECT_NE(archive.rows_of(1).empty(), any_file_holds("edge of 1"));
+  });
+  EXPECT_FALSE(any_file_holds("edge of 1"));
+}
+
+TEST_F(ViewingArchiveTest, AnErasureOfWhatAFastClockHasDatedSparesLaterViewings) {
+  receive(batch(1, "17", kNow + 20 * kDay));
+  archive.erase(1, kNow);
+  for (const std::int64_t began : {kNow + 20 * kDay, kNow + 5}) receive(batch(1, "17", began));
+  archive.file_batches(kNow + 5);
+  EXPECT_THAT(archive.rows_of(1),
+              ElementsAre(testing::Property(&viewings::Row::began_ms, (kNow + 5) * 1000)));
+}
+
 TEST_F(ViewingArchiveTest, ADamagedBatchHoldsUpNoOther) {
   objects.put_if("viewings/new/0", "\xff", std::nullopt);
   receive(batch(1));
   archive.file_batches(kNow);
   EXPECT_THAT(objects.names("viewings/new/"), IsEmpty());
-  EXPECT_THAT(archive.rows_of(1, kNow), SizeIs(1));
+  EXPECT_THAT(archive.rows_of(1), SizeIs(1));
 }
 
 using KnownBug = ViewingArchiveTest;
