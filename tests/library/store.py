@@ -117,8 +117,8 @@ class Meddler(http.server.ThreadingHTTPServer):
     """A way to the store that asks `fault(request)` what to do with each request.
 
     It passes the request on if that gives None. A status is answered in the store's place, "drop"
-    closes the connection, and "lose" does so once the store has done the request. A pair is a status
-    and a body.
+    closes the connection, and "lose" does so once the store has done the request. A tuple is a status,
+    a body and perhaps a tag.
     """
 
     request_queue_size = 128
@@ -152,7 +152,7 @@ class Meddling(http.server.BaseHTTPRequestHandler):
         fault = self.server.fault(self)
         status, tag, answer = fault, "", b""
         if isinstance(fault, tuple):
-            status, answer = fault
+            status, answer, tag = (*fault, tag)[:3]
         if fault in (None, "lose"):
             status, tag, answer = self.pass_on()
         if fault in ("drop", "lose"):

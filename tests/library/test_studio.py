@@ -11,6 +11,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -203,6 +204,13 @@ class InAFolder(unittest.TestCase):
         frozen.send_signal(signal.SIGCONT)
         later = self.lecture()
         self.assertEqual([each["id"] for each in self.overview()["lectures"]], [lecture, later])
+
+    def test_the_key_of_a_cancelled_upload_makes_a_new_one(self):
+        self.assertEqual(self.ask("DELETE", self.create(4, key="k").getheader("Location")).status, 204)
+        upload = self.create(4, key="k").getheader("Location")
+        self.assertEqual(self.send(upload, 0, b"ab").status, 204)
+        self.assertEqual(self.create(4, key="k").getheader("Location"), upload)
+        self.assertEqual(self.ask("DELETE", upload).status, 204)
 
     def test_limits_refuse_before_any_byte(self):
         self.restart(largest_upload_mib=1, waiting_jobs=8)
@@ -566,8 +574,11 @@ class InABucket(InAFolder):
         with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder)):
             self.restart_with_mount(f"-t tmpfs -o size=200m none {folder}")
         wait_until("an attempt", lambda: self.counted(self.studio, "failed_conversions") or self.ask("GET", upload).json["state"] == "failed")
+        findings = wait_until("the reason", lambda: self.ask("GET", upload).json["findings"])
+        self.assertEqual([each["code"] for each in findings], ["no_room"])
         self.start_studio("b")
-        self.assertEqual(self.outcome(upload)["state"], "done")
+        outcome = self.outcome(upload)
+        self.assertEqual((outcome["state"], outcome["findings"]), ("done", []))
 
     def test_an_upload_is_not_denied_while_reads_lag(self):
         upload, misses = self.create(4).getheader("Location"), [(404, b"<Error><Code>NoSuchKey</Code></Error>")] * 3
@@ -580,6 +591,38 @@ class InABucket(InAFolder):
         self.cluster.run("lectures", "remove", outcome["lecture"], via=way)
         places = f"lectures/{outcome['lecture']}/", f"originals/{outcome['id']}", "deletions/"
         self.assertTrue(self.store.keys(places[0]))
+        self.restart()
+        wait_until("nothing is left", lambda: not any(map(self.store.keys, places)))
+
+    def test_a_teachers_removal_is_finished_after_a_studio_was_killed_in_it(self):
+        outcome = self.outcome(self.upload(self.video))
+        lecture = outcome["lecture"]
+        places = f"lectures/{lecture}/", f"descriptions/{lecture}", f"originals/{outcome['id']}", f"deletions/{lecture}"
+        self.assertEqual(self.edit(lecture, {"removed": True}).status, 200)
+        self.restart()
+        thing = f"lecture {lecture} of"
+        wait_until("its week to begin", lambda: thing in self.store.request("GET", "lectures/waits/lectures").stdout)
+        deleting, killed = threading.Event(), threading.Event()
+        self.addCleanup(killed.set)
+
+        def fault(request):
+            if request.line.startswith(f"DELETE {places[0]}"):
+                deleting.set()
+                killed.wait()
+                return "drop"
+            if request.line == "GET waits/lectures":  # For this studio alone, the week is over.
+                status, tag, answer = request.pass_on()
+                waits = json.loads(answer)
+                waits["since"] = {name: 0 if name.startswith(thing) else since for name, since in waits["since"].items()}
+                return status, json.dumps(waits).encode(), tag
+            return (200, b"", '"kept from the others"') if request.line == "PUT waits/lectures" else None
+
+        self.meddle(lambda request: None).fault = fault
+        # The cluster's own studio may overtake it.
+        wait_until("the deletion", lambda: deleting.is_set() or not self.store.keys(places[0]))
+        self.studio.kill()
+        self.studio.wait()
+        killed.set()
         self.restart()
         wait_until("nothing is left", lambda: not any(map(self.store.keys, places)))
 

@@ -115,7 +115,8 @@ net::HttpResponse status_of(const Upload& upload) {
 }  // namespace
 
 nlohmann::json describe(const Upload& upload) {
-  const bool failed = upload.state == State::kFailed;
+  const bool stuck =
+      upload.state == State::kFailed || (upload.pending() && kind_of(upload.problem) == "no_room");
   return {
       {"id", upload.id},
       {"revision", revision_of(upload)},
@@ -126,7 +127,7 @@ nlohmann::json describe(const Upload& upload) {
       {"offset", upload.offset},
       {"progress", upload.progress},
       {"lecture", upload.state == State::kDone ? nlohmann::json(upload.lecture) : nlohmann::json()},
-      {"findings", findings(failed ? std::vector{upload.problem} : upload.warnings)}};
+      {"findings", findings(stuck ? std::vector{upload.problem} : upload.warnings)}};
 }
 
 UploadRoutes::UploadRoutes(const Config& config, const uploads::Uploads& uploads, Shelves& shelves,
@@ -179,7 +180,7 @@ net::HttpResponse UploadRoutes::create(const Call& call) {
   // A request whose answer was lost comes again.
   const auto made = std::ranges::find_if(all, [&](const Upload& other) {
     return !upload.key.empty() && other.key == upload.key && other.course == upload.course &&
-           other.length == upload.length;
+           other.length == upload.length && other.state != State::kDiscarded;
   });
   if (made == all.end()) {
     require_room(upload);
