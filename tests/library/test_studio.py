@@ -447,6 +447,15 @@ class InAFolder(unittest.TestCase):
         wait_until("the captions", lambda: self.watch(self.student, lecture, "/captions").status == 200)
         self.assertEqual(self.watch(self.student, lecture, "/captions").body, b"WEBVTT\n\n00:00:04.000 --> 00:00:08.000\nkept\n")
 
+    def test_that_caption_also_outlasts_a_new_end(self):
+        lecture = self.lecture()
+        cues = "WEBVTT\n\n00:03.900 --> 00:06.000\nkept\n\n00:08.000 --> 00:09.000\nlate\n"
+        self.ask("PUT", f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language=en", cues)
+        moved = self.edit(lecture, {"trim": {"first": 55, "end": 250}}).json["trim"]
+        self.edit(lecture, {"trim": {**moved, "end": 175}})
+        shown = wait_until("the new end", lambda: (got := self.watch(self.student, lecture, "/captions")).status == 200 and b"late" not in got.body and got.body)
+        self.assertIn(b"kept", shown)
+
     def test_a_lectures_captions_have_a_limit(self):
         captions = f"/v1/studio/lectures/{self.lecture()}/captions?course={self.course}&language="
         cues = "WEBVTT\n" + "".join(f"\n00:00.{ms:03} --> 00:00.{ms + 1:03}\n{'word ' * 800}\n" for ms in range(999))

@@ -16,6 +16,14 @@ std::string read_captions_file(const Lecture& lecture, const Storage& storage,
   return is_new ? read_file(draft.path() / name) : storage.read(lecture.id, name);
 }
 
+std::size_t room_taken_by(const CaptionTrack& track, const Lecture& lecture, const Storage& storage,
+                          const Storage::Draft& draft) try {
+  const std::string text = read_captions_file(lecture, storage, draft, whole_file(track));
+  return std::max(text.size(), repeated_bytes(from_webvtt(text)));
+} catch (const std::runtime_error&) {
+  return 0;  // A lost track must not keep others out. Copies have a check of their own.
+}
+
 }  // namespace
 
 const std::string& whole_file(const CaptionTrack& track) {
@@ -31,10 +39,7 @@ void check_room_for_captions(const Lecture& lecture, const Storage& storage,
                              const Storage::Draft& draft) {
   std::size_t bytes = 0;
   for (const CaptionTrack& track : lecture.captions) {
-    const std::string text = read_captions_file(lecture, storage, draft, whole_file(track));
-    // A damaged track must not keep others from being added.
-    const Cues cues = text.starts_with("WEBVTT") ? from_webvtt(text) : Cues();
-    bytes += std::max(text.size(), repeated_bytes(cues));
+    bytes += room_taken_by(track, lecture, storage, draft);
     if (lecture.captions.size() > kMaxTracks || bytes > kMaxCaptionTextBytes) {
       throw TooManyCaptions(
           fmt::format("a lecture may have {} caption tracks, of {} MiB together, "

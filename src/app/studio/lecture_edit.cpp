@@ -121,8 +121,10 @@ void LectureEdit::apply(Lecture& lecture, const std::string& course, std::int64_
   if (chapters) lecture.chapters = *chapters;
   if (downloads) lecture.downloads = *downloads;
   if (trim) {
+    // An editor sends back the start as it was moved.
+    const bool same_start = trim->first == lecture.trim.first && trim->first != 0;
     lecture.trim = fitted(*trim, lecture.recording);
-    lecture.trim_moved_by = lecture.trim.first - trim->first;
+    if (!same_start) lecture.trim_moved_by = lecture.trim.first - trim->first;
   }
   if (removed.value_or(false)) lecture.binned = binned == 0 ? now : binned;
   if (!unlink) return;

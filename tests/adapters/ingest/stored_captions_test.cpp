@@ -120,6 +120,13 @@ TEST_F(StoredCaptions, ATrackIsRemovedByItsStoredNameThoughThatIsNoTag) {
   EXPECT_TRUE(amend(folder, id, {.removed_languages = {name, "EN"}}).lecture.captions.empty());
 }
 
+TEST_F(StoredCaptions, ALostTrackKeepsNoOtherOut) {
+  const Lecture lecture = lecture_with(to_webvtt({{0, 1000, "a"}}));
+  std::filesystem::remove(folder.path_of(lecture.id) / lecture.captions.at(0).file);
+  const Ingested both = amend(folder, lecture.id, {.captions = {{scratch / "given", "de"}}});
+  EXPECT_EQ(both.lecture.captions.size(), 2);
+}
+
 TEST_F(StoredCaptions, TimecodeThatDropsNoNumbersRunsSlow) {
   const auto begin_of = [&](const std::string& mark) {
     return read("Scenarist_SCC V1.0\n\n00:59:58" + mark +
