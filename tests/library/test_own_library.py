@@ -109,6 +109,19 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.assertTrue(self.edit(hidden, {"release": "now"}).json["confirmed"])
         self.await_status(self.student, hidden, 200)
 
+    def test_a_repeated_command_opens_nothing_at_an_edge_with_an_old_copy(self):
+        lecture = self.lecture()
+        backup = self.back_up()
+        self.edit(lecture, {"release": "never"})
+        self.put_back(backup)
+        for _ in range(3):
+            self.cluster.run("lectures", "restored")
+        edge = self.start_with("edge", backup)[0]
+        self.assertIn(test_studio.ask(edge.port, self.student, "GET", f"/v1/lectures/{lecture}").status, (403, 503))
+        self.await_status(self.teacher, lecture, 200)
+        self.edit(lecture, {"release": "now"})
+        self.await_status(self.student, lecture, 200)
+
     def test_a_harmless_edit_is_confirmed_in_a_new_generation(self):
         lecture = self.lecture()
         self.edit(lecture, {"release": "never"})
@@ -130,6 +143,7 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         with self.settings_with(f'\n[nodes.cut]\nrole = "edge"\nlisten = "127.0.0.1:{port}"\nadmin_listen = "127.0.0.1:9"\n'):
             self.restart()
         self.assertEqual([self.edit(lecture, {"release": "never"}).json["confirmed"] for _ in range(2)], [False, False])
+        self.assertTrue(self.edit(lecture, {"release": "now"}).json["confirmed"])
 
     def test_settings_that_cannot_be_read_stop_a_removal_from_a_named_folder(self):
         media = ["--media", self.folder / "named"]
@@ -185,9 +199,17 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         taken = [(each["owner"], each["order"], bool(each["release"])) for each in self.overview("next", teacher)["lectures"]]
         self.assertEqual(taken, [("next", 0, False), ("next", 1, True)])
 
+    def test_a_take_over_keeps_a_time_that_was_set_for_all_courses(self):
+        lecture = self.ingest("--course", "later", "--release", LATER)
+        self.cluster.run("lectures", "edit", lecture, "--release", "now", "--in-course", self.course)
+        self.cluster.run("lectures", "take-over", self.course, "later")
+        taken = self.overview("later", self.token("ada", "later", "--teacher"))["lectures"]
+        self.assertEqual([(each["owner"], bool(each["release"])) for each in taken], [("later", True)])
+
 
 class InABucket(InAFolder):
     make_cluster = vars(test_studio.InABucket)["make_cluster"]
+    test_a_repeated_command_opens_nothing_at_an_edge_with_an_old_copy = None  # Only folders have copies.
 
     def back_up(self):
         backup = self.folder / self.course

@@ -98,7 +98,13 @@ void CatalogueScanner::keep_to(LibraryId library) {
 
 void CatalogueScanner::check_identity(const std::string& mark) {
   if (storage_.remote() && mark == mark_) return;
-  const LibraryId found = storage_.identity(mark);
+  LibraryId found = storage_.identity(mark);
+  if (found == kUnnamedLibrary && library_ != found && !storage_.remote()) {
+    // A folder that is being copied need not have its identity until it has a description.
+    const auto undescribed = [](const auto& entry) { return entry.second.empty(); };
+    if (std::ranges::all_of(storage_.stamps(), undescribed)) return;
+    found = storage_.identity(mark);
+  }
   if (found == 0) return;
   if (told_ && found != library_) throw ForeignLibrary(storage_.name(), found);
   keep_to(found);

@@ -8,7 +8,7 @@ Listing taken_listing(const Lecture& lecture, const std::string& course, const s
   const Listing old = lecture.listing_in(from);
   if (!lecture.in_course(course)) return {old.release, old.order};
   Listing own = lecture.listing_in(course);
-  if (!lecture.listings.contains(course)) own.release = std::min(own.release, old.release);
+  if (own.release == kUnscheduled && !lecture.listings.contains(course)) own.release = old.release;
   if (own.order == static_cast<double>(lecture.id)) own.order = old.order;
   return own;
 }

@@ -18,6 +18,15 @@ Edition hide(const Storage& storage, LectureId id, EditionNumber generation) {
   return storage.change(id, Storage::Draft(storage), edit).edition;
 }
 
+// An earlier run may have hidden it, and a copy of the folder may still lack that description.
+void keep_hidden(const Storage& storage, const Config& cluster, const Lecture& lecture,
+                 EditionNumber generation) {
+  Edition hidden = hide(storage, lecture.id, generation);
+  hidden.closed = hidden.number;
+  fmt::print(stderr, "Lecture {}, {:?}, stays hidden from all.\n", lecture.id, lecture.title);
+  announce_closing(cluster, lecture.id, hidden);
+}
+
 // Nothing if the backup lacks it.
 std::optional<Lecture> restored(const Storage& storage, LectureId id) try {
   return storage.describe(id);
@@ -34,7 +43,14 @@ void keep_closings(const Storage& storage, const Config& cluster, const Editions
                    EditionNumber generation) {
   for (const auto& [id, newest] : known.lectures) {
     const auto lecture = newest.closed == 0 ? std::nullopt : restored(storage, id);
-    if (!lecture || !lecture->precedes(newest.closed) || lecture->binned != 0) continue;
+    if (!lecture || lecture->binned != 0) continue;
+    if (!lecture->precedes(newest.closed)) {
+      if (lecture->edition.number == newest.closed && lecture->release == kUnscheduled &&
+          lecture->first_release() == kUnscheduled) {
+        keep_hidden(storage, cluster, *lecture, generation);
+      }
+      continue;
+    }
     if (newest.removed) {
       fmt::print(stderr, "Lecture {}, {:?}, was deleted after the backup, and is back as it was.\n",
                  id, lecture->title);

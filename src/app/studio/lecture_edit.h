@@ -36,7 +36,9 @@ struct LectureEdit {
   std::optional<bool> removed;
 
   // Whether it can shut a student out.
-  bool may_close() const { return release || unlink || trim || removed || downloads == false; }
+  bool may_close() const {
+    return release.value_or(0) != 0 || unlink || trim || removed || downloads == false;
+  }
   // `now` is in seconds since 1970.
   void apply(media::Lecture& lecture, const std::string& course, std::int64_t now) const;
 };

@@ -54,6 +54,21 @@ TEST_F(OwnLibraryTest, AnEarlierReleasesLibraryKeepsOneIdentityThatNoNewOneHas) 
   EXPECT_EQ(folder.identity(""), kUnnamedLibrary);
 }
 
+TEST_F(OwnLibraryTest, ACopyWithNoDescriptionYetIsNotTakenForAnEarlierReleasesLibrary) {
+  const LibraryId own = folder.identity("");
+  fs::rename(scratch / "media" / "identity", scratch / "identity");
+  EXPECT_EQ(CatalogueScanner(folder).scan()->editions->library, kUnnamedLibrary);
+  fs::rename(folder.path_of(id) / "lecture.json", scratch / "description");
+  CatalogueScanner scanner(folder);
+  EXPECT_EQ(scanner.scan()->editions->library, 0U);
+  scanner.learn({.library = own});
+  EXPECT_EQ(scanner.scan()->trouble, std::nullopt);
+  fs::rename(scratch / "identity", scratch / "media" / "identity");
+  fs::rename(scratch / "description", folder.path_of(id) / "lecture.json");
+  scanner.distrust_mark();
+  EXPECT_TRUE(scanner.scan()->find(id));
+}
+
 TEST_F(OwnLibraryTest, ANodeDropsWhatItReadFromAnotherLibraryUntilTheClusterAdoptsIt) {
   CatalogueScanner scanner(folder);
   const LibraryId own = scanner.scan()->editions->library;
