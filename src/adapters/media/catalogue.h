@@ -111,8 +111,6 @@ class CatalogueScanner {
   LectureId last_reread_ = 0;
   std::optional<std::string> mark_;
   int scans_until_listing_ = 0;
-  std::size_t scans_ = 0;
-  std::size_t learnt_since_listing_ = 0;
   std::size_t reads_ = 0;
 };
 
