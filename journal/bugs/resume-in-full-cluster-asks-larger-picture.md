@@ -17,4 +17,4 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary:** plain use with default settings, at a peak, for students with good connections.
 
-**Test.** `tests/open_bugs/pages/resume-in-full-cluster-asks-larger-picture`, which is expected to fail.
+**Test.** None, as its script does not show it every time.
