@@ -104,6 +104,8 @@ class Recovery:
             # Whoever had video to show stands somewhere new when it runs out, and saves again.
             moved_on = actions or (noticed and noticed.spare > REACH) or not hit.recovered
             acknowledged = self.acknowledged(stall.end if moved_on else min(flowing, stall.end))
+            if acknowledged is None:
+                acknowledged = self.continued_from(stall.start)
             goes_on = acknowledged is None and self.history.lacks_quorum(hit.fault.time, stall.end)
             if stall.frame > (acknowledged or 0) and not goes_on:
                 return f"went on from {stall.frame}, acknowledged {acknowledged}"
@@ -127,6 +129,13 @@ class Recovery:
                 feed = [feed for feed in self.socket if feed.times and feed.times[0] < time][-1:]
                 missing = feed[0].frames[bisect_left(feed[0].times, time) - 1] + 1 if feed else 0
                 return Place(frame, (missing - frame) / run.nominal)
+        return None
+
+    def continued_from(self, time: float) -> int | None:
+        """The stored place at which the present viewing began, if it did."""
+        for play in self.between(0, time, "play")[-1:]:
+            if not play.values[1]:
+                return next((run.frames[0] for run in self.screen if run.times[0] >= play.time), 0) or None
         return None
 
     def acknowledged(self, time: float) -> int | None:
