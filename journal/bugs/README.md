@@ -5,10 +5,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
 | [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed where [a cookie](../one-time-links.md) can be kept | Where storage and cookies are denied, Back signs the student out. |
+| [backup-leaves-sign-out-off-ledger](backup-leaves-sign-out-off-ledger.md) | A sign-out from 0.5.0 or another machine never reaches the ledger, so a restore undoes it | open | none |
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
 | [card-starts-late-with-silent-home-edge](card-starts-late-with-silent-home-edge.md) | While the edge that served the page is frozen, every lecture that it opens starts late | open | none |
+| [changes-never-pass-failing-studio](changes-never-pass-failing-studio.md) | nginx did not pass over a studio that answered 503 to a POST | partly fixed | the proxy's settings must be written again. A creation without a `key` that is sent again may leave an empty upload |
 | [cut-director-shrinks-capacity](cut-director-shrinks-capacity.md) | A cut between the director and stream servers has newcomers refused beside idle servers | open | none |
 | [dashboard-misleads](dashboard-misleads.md) | The dashboard and the zones' outlook mislead | open | none |
 | [dead-proxy-raises-no-alert](dead-proxy-raises-no-alert.md) | No alert fires for a proxy that has been dead since the edges started | open | none |
@@ -56,6 +58,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K9](K9.md) | With one replica dead, a second that restarts never serves | mended by [five replicas](../five-replicas.md). It stays a limit of three | availability |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
 | [load-fails-trimmed-lecture](load-fails-trimmed-lecture.md) | `convoy load` reports broken promises for a lecture that a teacher has trimmed | open | none |
+| [lone-student-refused-on-idle-edge](lone-student-refused-on-idle-edge.md) | The only student on a slow edge is refused at two seeks a second | open | none beyond that of [the share](one-students-seeks-refuse-others.md) |
+| [look-up-removes-watched](look-up-removes-watched.md) | A look at one moment takes "Watched" from a finished lecture | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
 | [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
 | [new-director-misjudges-lost-zone](new-director-misjudges-lost-zone.md) | A director elected after a zone's loss leaves a third of the room unused | open | none |
@@ -63,12 +67,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [one-large-frame-closes-idle-edge](one-large-frame-closes-idle-edge.md) | One large frame in a lecture makes an idle edge refuse every start | open | none |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
+| [passing-read-errors-stop-shard](passing-read-errors-stop-shard.md) | Three seconds of read errors on three disks stop the shard until `accept-loss` | open | none |
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
 | [paused-victim-loses-place](paused-victim-loses-place.md) | A paused viewer with a full buffer cannot resume in a full cluster after their edge's crash | open | none |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
+| [receipt-halves-bearable-sync-time](receipt-halves-bearable-sync-time.md) | With syncs of 100 ms, the receipt has four "continues" in ten refused | open | none |
 | [refused-earlier-recovers-late](refused-earlier-recovers-late.md) | A viewer who had to wait for room takes up to 5 s to recover | open | none |
 | [removed-shard-pages-for-a-day](removed-shard-pages-for-a-day.md) | After a shard is removed, a healthy store pages "places are not saved" | open | none |
-| [restarted-edge-sends-viewers-back](restarted-edge-sends-viewers-back.md) | A restarted edge sends viewers back before it has reached a healthy, distant store | open | none |
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
 | [resume-in-full-cluster-asks-larger-picture](resume-in-full-cluster-asks-larger-picture.md) | On a full link, a student who pauses for a moment cannot resume, as the player insists on a larger picture | open | none |
 | [returned-server-unused-without-director](returned-server-unused-without-director.md) | With no director, edges never dial a stream server that has come back, so the next crash strands viewers | open | none |
@@ -93,7 +98,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [taking-offer-in-full-cluster-stops-lecture](taking-offer-in-full-cluster-stops-lecture.md) | In a full cluster, "Continue from 20:01" ends a playing student's stream and gives their place away | open | none |
 | [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too | A launch in a tab loads one more small page and its script. |
 | [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | fixed by [kept places](../kept-places.md) | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
+| [upgrade-ends-open-lecture](upgrade-ends-open-lecture.md) | After an upgrade, a student's own launch ended her open lecture | partly fixed | none |
+| [upgrade-keeps-expired-summaries](upgrade-keeps-expired-summaries.md) | After an upgrade, old summaries stayed but `export` hid them | partly fixed | summaries may stay for a second `summary_days` after an upgrade |
 | [upgrade-replaces-unedited-config](upgrade-replaces-unedited-config.md) | With an unedited config, the upgrade's step 1 breaks its step 2, and then `erase` and `export` | open | none |
+| [upgrade-voids-download-links](upgrade-voids-download-links.md) | The upgrade from 0.5.0 voids links to copies | open | a link from before the upgrade gets 410, up to six hours early. The lecture's page gives a new one |
 | [victims-wait-beside-drained-edge](victims-wait-beside-drained-edge.md) | Victims wait for good beside a drained edge that is running and empty | open | none |
 | [viewer-who-keeps-up-cut-as-slow](viewer-who-keeps-up-cut-as-slow.md) | A viewer who keeps up is detached as `slow_reader` | open | none |
 | [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed. [Kept places](../kept-places.md) ended the last case, a save of 0.3.1 on the same day | see [K2](K2.md#the-third-fix) |
@@ -115,6 +123,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [bar-hides-buttons](bar-hides-buttons.md) | The bar pushed its last buttons out of sight | fixed | none |
 | [bare-mount-counts-as-reserve](bare-mount-counts-as-reserve.md) | A stream server that starts on an empty folder counted as the reserve | fixed | new fields in deliveries and in a node's report. While an edge lacks the lectures or the platform's keys, the others take fewer newcomers |
 | [batch-is-shuffled](batch-is-shuffled.md) | Files that were chosen together were listed in another order | fixed | an upload's record gains `order`, and a lecture's `order` need not be a whole number |
+| [binned-lectures-old-figures-move](binned-lectures-old-figures-move.md) | A lecture in the bin at an upgrade gave its figures to a new recording | fixed | none |
 | [black-picture-after-sound-alone](black-picture-after-sound-alone.md) | A pause just after leaving the sound alone left the picture black | fixed | none |
 | [blackout-silences-edge](blackout-silences-edge.md) | A blackout of 250 ms now and then made a stream server give up a healthy edge | fixed | none |
 | [booked-speed-eats-reserve](booked-speed-eats-reserve.md) | Speeding up from the buffer used up the edges' reserve | fixed | An edge that is full for newcomers refuses more actions that play from the buffer, as it does those that do not. A player with a pass may ask up to four edges of a full cluster |
@@ -129,6 +138,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [cache-folder-deleted](cache-folder-deleted.md) | A deleted cache folder stopped a stream server for good | fixed | none |
 | [calm-second-take-lost](calm-second-take-lost.md) | A calm, silent second take was lost after a moving one | fixed | ingest reads a Matroska or WebM file once more. Joined parts whose clocks run on are refused too, though FFmpeg can read some of those whole |
 | [campus-outage-sheds-edge](campus-outage-sheds-edge.md) | A 1.5 s outage of one campus cut an edge's room from 7,400 viewers to 34 | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
+| [cancelled-key-gives-dead-upload](cancelled-key-gives-dead-upload.md) | A cancelled upload's key gave a dead address | fixed | none |
 | [cancelled-upload-leaves-a-part](cancelled-upload-leaves-a-part.md) | A cancelled upload left a part for good | fixed | one more read for each part |
 | [caption-track-cannot-be-deleted](caption-track-cannot-be-deleted.md) | A caption track was stored under a language that the studio then refused | fixed | none |
 | [caption-tracks-have-no-limit](caption-tracks-have-no-limit.md) | Caption tracks had no limit, and filled an edge's memory | fixed | a lecture takes no more captions past 64 tracks or 16 MiB. Adding a track reads the others |
@@ -162,6 +172,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [copy-loses-figures-and-summaries](copy-loses-figures-and-summaries.md) | A move to a bucket dropped figures and summaries | fixed | a small note in the bucket for each object that is copied |
 | [copy-misses-lecture-published-meanwhile](copy-misses-lecture-published-meanwhile.md) | A copy left out a lecture that was published meanwhile | fixed | none |
 | [copy-passes-damaged-original](copy-passes-damaged-original.md) | A copy passed a damaged original, and never mended it | fixed | each original is read twice from the folder |
+| [copy-publishes-cancelled-upload](copy-publishes-cancelled-upload.md) | An upload that was cancelled between two copies was published | fixed | none |
 | [copy-refuses-mended-lecture](copy-refuses-mended-lecture.md) | `lectures copy` refused a damaged lecture for good, once it was mended | fixed | none |
 | [copy-refuses-victims](copy-refuses-victims.md) | A file copy on a survivor's machine kept victims out | fixed | victims can again overfill a link that another program uses steadily |
 | [copy-skips-lecture](copy-skips-lecture.md) | `lectures copy` silently left lectures behind | fixed | format: a bucket gains `copied/ID`. A second copy fails for a lecture that an older release copied, if it has since been removed or replaced in the bucket |
@@ -177,6 +188,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [current-time-takes-link](current-time-takes-link.md) | Reading `currentTime` gave a link's moment to the wrong lecture | fixed | none |
 | [cut-avi-ingested-silently](cut-avi-ingested-silently.md) | An AVI file that was cut between two chunks was shortened with no warning | fixed | Ingest reads the head of each chunk of an AVI file once more. The time was not measured. |
 | [cut-key-file-taken](cut-key-file-taken.md) | A key file that was cut inside a secret replaced the good keys | fixed | A hand-made key with an id of 8 hexadecimal digits and a secret of under 64 needs the line `# whole: ID` above it. |
+| [cut-off-edge-keeps-unfed-viewers-unsaved](cut-off-edge-keeps-unfed-viewers-unsaved.md) | An edge that was cut off kept viewers who needed no stream, and never saved them | fixed | none |
 | [cut-off-pair-sends-viewers-back](cut-off-pair-sends-viewers-back.md) | An edge that was cut off with a stream server sent viewers back | fixed | if the quorum, the directors and every other edge are all lost, viewers try the dead edges before they come back |
 | [cut-poster-published](cut-poster-published.md) | On a nearly full disk, ingest published an empty poster | fixed | none |
 | [cut-wmv-ingested-silently](cut-wmv-ingested-silently.md) | An unfinished copy of a WMV or WMA file became a short lecture | fixed | none |
@@ -233,6 +245,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [erase-succeeds-without-copies](erase-succeeds-without-copies.md) | `erase` exited 0 although another shard had no copy of the erasure | fixed | while another shard is down, `erase` takes 20 s and exits with 2. The positions are erased at once, as before |
 | [erase-without-platform-misses](erase-without-platform-misses.md) | `erase` with a config that lacked `[platform]` made `none` the first issuer | fixed | with no issuer, `erase` of an unknown student needs `--issuer none` until an edge has started |
 | [erased-id-stays-in-damaged](erased-id-stays-in-damaged.md) | An erased id stayed for good in `damaged/` | fixed | none |
+| [erasure-dated-in-future-drops-later-viewings](erasure-dated-in-future-drops-later-viewings.md) | After a fast clock was mended, `erase` dropped later summaries too | fixed | new notes, `viewings/erased/TIME.STUDENT.ROW` |
 | [errors-cannot-be-dismissed](errors-cannot-be-dismissed.md) | Errors on the teacher's page could not be dismissed | fixed | none |
 | [export-leaves-named-characters](export-leaves-named-characters.md) | `export` left `&eacute;` in captions | fixed | the program links libxml2, which FFmpeg already needs |
 | [export-lost-in-power-cut](export-lost-in-power-cut.md) | A confirmed export was empty after a power cut | fixed | two syncs for each export |
@@ -247,6 +260,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [fast-edge-clock-defeats-erasure](fast-edge-clock-defeats-erasure.md) | An edge's fast clock defeated `erase` | fixed | a new field in batches |
 | [faster-in-outage-freezes](faster-in-outage-freezes.md) | Choosing a faster speed in a silent outage froze the picture for over 4 s | fixed | A faster speed that is granted after 420 ms takes one more request, or two if it came with a resume or a seek. A resume that is not admitted in 420 ms goes on in the buffer's rendition. |
 | [few-unreachable-keep-slots](few-unreachable-keep-slots.md) | An edge that was cut off from a few of its viewers kept their slots | fixed | While any sampled viewer has been silent for 1.2 s, the edge asks the kernel about one connection of each stream, a few times a second |
+| [fifth-page-of-places-refused](fifth-page-of-places-refused.md) | A large course's page got 429 for its own places | fixed | none |
 | [file-name-garbles-title](file-name-garbles-title.md) | A file name that is not UTF-8 gave a garbled title | fixed | none |
 | [finished-elsewhere-erases-other-place](finished-elsewhere-erases-other-place.md) | A repeated first save erased a place that was never played from | fixed | none |
 | [firefox-frame-scrolls-needlessly](firefox-frame-scrolls-needlessly.md) | In Firefox a question in a frame scrolled the page although it was in sight | fixed | Firefox no longer scrolls to a question that only the outer page's bar covers |
@@ -264,6 +278,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [fourth-edge-misses-copied-releases](fourth-edge-misses-copied-releases.md) | Edges beyond the third missed copied descriptions for minutes | fixed | in a folder of over 2,500 lectures, every node again looks at 1,000 descriptions a second, and at all after a change |
 | [fragmented-mp4-late-cues-unwarned](fragmented-mp4-late-cues-unwarned.md) | Cues past the end of a fragmented MP4 file are left out with no warning | fixed | none |
 | [fragmented-mp4-loses-captions](fragmented-mp4-loses-captions.md) | An MP4 file in fragments lost its subtitle track | fixed | none |
+| [frames-sign-out-keeps-key](frames-sign-out-keeps-key.md) | Sign out in a frame left the key to another tab's token | fixed | none |
 | [freeze-raises-room](freeze-raises-room.md) | After a freeze of 0.6 s, an edge reckons its room about 6% larger | fixed | The edge may admit a few more viewers than it should, out of the fifth of its processor that it keeps free |
 | [frozen-store-noticed-late](frozen-store-noticed-late.md) | `convoy status` could show no trouble 10 s after a store froze | fixed | one read of `changed` that gets no answer in 3 s makes that node report an outage until its next scan. The alert waits a minute |
 | [frozen-studio-holds-up-others](frozen-studio-holds-up-others.md) | A frozen studio could stop every other studio of a folder | fixed | none |
@@ -393,13 +408,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [long-trailer-kills-node](long-trailer-kills-node.md) | One HTTP request with a long trailer ended any node | fixed | none |
 | [longer-route-closes-edge](longer-route-closes-edge.md) | 20 ms more round trip closed an edge, and made it drop viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [longer-route-closes-servers](longer-route-closes-servers.md) | A longer route to one edge made the whole cluster refuse everyone | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
-| [look-up-removes-watched](look-up-removes-watched.md) | A look at one moment took "Watched" from a finished lecture | fixed | one more field in the answer of `/places` |
+| [look-at-end-marks-watched](look-at-end-marks-watched.md) | A look at the last minute marked a lecture "Watched" | fixed | [look-up-removes-watched](look-up-removes-watched.md) is open again |
+| [lost-answer-blocks-form](lost-answer-blocks-form.md) | After a lost answer, a form's later saves were refused | fixed | none |
 | [lost-answer-makes-twin-lecture](lost-answer-makes-twin-lecture.md) | A lost answer left a second upload of one file | fixed | an upload's record and tus metadata gain `key` |
 | [lost-edit-closes-lecture](lost-edit-closes-lecture.md) | An edit that lost a race closed the lecture for half a minute | fixed | none |
 | [lost-shard-flips-issuer](lost-shard-flips-issuer.md) | One shard's loss gave students another platform's places | fixed | every edge writes one unchanged record to each shard every 5 s. A store that has no first issuer needs all its shards, once. One more key in each shard |
 | [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undid an erasure whose shard had lost all three disks | fixed | `restore` first reads the whole store. Each shard holds every erasure, and each `erase` deletes every shard's `damaged/` folders |
 | [lost-slides-told-as-a-second](lost-slides-told-as-a-second.md) | Thirty seconds of lost slides were told as one | fixed | none |
 | [lost-sound-script-never-retried](lost-sound-script-never-retried.md) | One lost request left a lecture silent | fixed | none |
+| [lost-track-blocks-other-captions](lost-track-blocks-other-captions.md) | A lost caption file kept all other captions out | fixed | a track that cannot be read does not count towards the limit |
 | [made-up-epoch-taken-for-a-time](made-up-epoch-taken-for-a-time.md) | An epoch that a restore had made up was taken for a time | fixed | none |
 | [manage-opens-other-course](manage-opens-other-course.md) | After Back, Manage lectures opened another course | fixed | none |
 | [many-frames-block-play](many-frames-block-play.md) | Twenty frames on a course page used up the student's connections | fixed | A paused frame that is scrolled away leaves its stream, and dials again to play. |
@@ -460,7 +477,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [one-odd-key-voids-key-set](one-odd-key-voids-key-set.md) | One odd entry voided the platform's key set | fixed | none |
 | [one-slow-viewer-sheds-others](one-slow-viewer-sheds-others.md) | One viewer's slow link made a quiet edge drop the others | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [one-student-blocks-catalogue](one-student-blocks-catalogue.md) | One student's searches stopped the catalogue for all | fixed | A search may have 1,024 bytes. A student with 16 lists, or 96 posters and captions, unanswered gets 429. |
-| [one-student-takes-all-places](one-student-takes-all-places.md) | One student used up an edge's `/v1/places` | fixed | a student who asks for over 150 lectures at once, and then over 50 a second, gets 429 |
+| [one-student-takes-all-places](one-student-takes-all-places.md) | One student used up an edge's `/v1/places` | fixed | a student who asks for over 200 lectures at once, and then over 50 a second, gets 429 |
 | [one-students-seeks-refuse-others](one-students-seeks-refuse-others.md) | One student who floods seeks has everybody else's starts and seeks refused | fixed | A student who keeps seeking faster than a sixteenth of the edge's link can carry is refused some seeks, even on an idle edge. Screens on one account have one share between them |
 | [one-unreadable-figure-stops-all-filing](one-unreadable-figure-stops-all-filing.md) | One unreadable file of figures stopped all filing | fixed | none |
 | [open-editor-overwrites-colleagues-edit](open-editor-overwrites-colleagues-edit.md) | An open editor overwrote a colleague's chapters and trim | fixed | Release now, Restore, Remove, and deleting or replacing captions, are refused after any change by somebody else that the page has not shown |
@@ -473,8 +490,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [other-tab-forgets-speed](other-tab-forgets-speed.md) | A change of volume undid the speed that another tab had remembered | fixed | none |
 | [other-traffic-empties-room](other-traffic-empties-room.md) | A file copy on a quiet node's machine took nine tenths of its room, also after it had ended | fixed | [victims may overfill](victims-overfill-shared-link.md) a link that another program uses steadily |
 | [overlapping-cues-exhaust-studio](overlapping-cues-exhaust-studio.md) | One caption file exhausted a studio's memory | fixed | captions past the new limits are refused, and a lecture that already stores such ones gets no copies |
+| [overlapping-cues-stall-others-copies](overlapping-cues-stall-others-copies.md) | Captions within the limits held up other courses' copies | fixed | a lecture's tracks share one limit on overlaps |
 | [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-link-signs-student-out](own-link-signs-student-out.md) | A student's own link ended her launch | fixed | none |
+| [own-release-blocks-hiding](own-release-blocks-hiding.md) | A teacher's own Release kept her from hiding the lecture | fixed | none |
+| [page-never-passes-frozen-studio](page-never-passes-frozen-studio.md) | Behind nginx, the teacher's page never got past a frozen studio | fixed | the proxy's settings must be written again. The page takes twice as long to say that its only studio is frozen |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
 | [past-release-publishes](past-release-publishes.md) | A mistyped year published a hidden lecture | fixed | none |
@@ -536,9 +556,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [request-flood-stops-viewers](request-flood-stops-viewers.md) | A flood of HTTP requests stopped the viewers of an edge or a stream server | fixed | Speed, not measured: a second epoll set for each loop, a turn of the loop before an HTTP client's first read, and a few system calls for each accepted connection. An edge answers 503 beyond 8 MiB of waiting requests. |
 | [reseated-node-keeps-erasures](reseated-node-keeps-erasures.md) | A node that took a new seat still applied the erasures of its earlier one | fixed | none |
 | [restart-in-outage-forgets-cache](restart-in-outage-forgets-cache.md) | A stream server that restarted while the store could only list forgot its recordings | fixed | none |
+| [restart-in-turn-gives-502](restart-in-turn-gives-502.md) | Restarting two studios in turn behind nginx gave a 502 | fixed | the proxy's settings must be written again |
 | [restart-loop-never-ends](restart-loop-never-ends.md) | The manual's wait after a restart never ended for a drained node | fixed | none |
 | [restart-wait-ends-early](restart-wait-ends-early.md) | The manual's wait after a restart ended while the edge was dead | fixed | none |
 | [restarted-edge-keeps-no-reserve](restarted-edge-keeps-no-reserve.md) | An edge that restarted with no director kept no reserve | fixed | none |
+| [restarted-edge-sends-viewers-back](restarted-edge-sends-viewers-back.md) | A restarted edge sends viewers back before it has reached a healthy, distant store | fixed | none |
 | [restarting-edge-keeps-slots-reserved](restarting-edge-keeps-slots-reserved.md) | While any edge kept restarting, another failure's slots stayed kept | fixed | none |
 | [restore-after-500-edits-reuses-ids](restore-after-500-edits-reuses-ids.md) | After 500 edits, a restore reused ids | fixed | none |
 | [restore-closes-edited-lectures](restore-closes-edited-lectures.md) | Restoring a bucket closed each lecture edited since the backup for 32 s | fixed | a restore that changes courses, release or files still closes that lecture for half a minute |
@@ -552,6 +574,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [restore-undoes-sign-out](restore-undoes-sign-out.md) | Recovering a lost machine undid later sign-outs | fixed | format: 0.5.0 refuses a ledger that has a sign-out. `sign-out` fails, after its work in the store, if it cannot read or write the ledger |
 | [restored-upload-makes-twin-and-loses-original](restored-upload-makes-twin-and-loses-original.md) | A restored upload became a second lecture, whose removal took the first one's original | fixed | `lectures remove` of an uploaded lecture lists the library; no original is deleted while a description is unreadable |
 | [result-opens-other-language](result-opens-other-language.md) | A Spanish result opened with English captions | fixed | none |
+| [result-overrides-chosen-captions](result-overrides-chosen-captions.md) | A search's result overrode the chosen captions | fixed | an optional parameter `language` of `/moments` |
 | [resumed-download-joins-two-files](resumed-download-joins-two-files.md) | A download that was resumed after a new chapter was corrupt | fixed | none of its own |
 | [resumed-download-mixes-copies](resumed-download-mixes-copies.md) | A resumed download joined two files | fixed | links from before the upgrade get 410, as do those that pass between an old edge and a new one |
 | [resumed-upload-joins-two-files](resumed-upload-joins-two-files.md) | A resumed upload joined two files | fixed | a page that resumes reads the stored parts once, as does the studio |
@@ -559,6 +582,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [retired-edge-ends-lecture](retired-edge-ends-lecture.md) | A proxy's 404 for a retired edge ended the lecture | fixed | none |
 | [retired-key-comes-back](retired-key-comes-back.md) | A retired key came back when two commands ran at once | fixed | none |
 | [retired-node-undoes-restore](retired-node-undoes-restore.md) | A retired node that was seated again undid a restore | fixed | a restore into the backup's own store writes twice for each missing position |
+| [return-from-hls-stops-lecture](return-from-hls-stops-lecture.md) | In a full cluster, the return from HLS stopped a lecture | fixed | a return from HLS takes a stream for one more round trip |
+| [return-from-hls-unmutes](return-from-hls-unmutes.md) | The return from HLS unmuted a lecture, and dropped its speed | fixed | none |
 | [returned-edge-routes-to-dead](returned-edge-routes-to-dead.md) | An edge that returned routed students to dead edges for 4 s | fixed | a director that was cut off together with some edges gives the others a partial map as they return, as 3915fcf did |
 | [returning-director-refuses-plays](returning-director-refuses-plays.md) | Plays were refused when a cut-off director returned | fixed | see [the second fix](dead-edges-return-to-map.md) |
 | [rewind-hides-offer](rewind-hides-offer.md) | The word about going back hid the offer of another place | fixed | none |
@@ -578,9 +603,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [search-misses-words-at-apostrophes](search-misses-words-at-apostrophes.md) | The search missed words at apostrophes | fixed | none |
 | [search-misses-words-in-close-cues](search-misses-words-in-close-cues.md) | The search missed words that were two cues apart | fixed | a larger index: see [the search's design](../caption-search.md) |
 | [second-copy-silently-drops-chapters](second-copy-silently-drops-chapters.md) | A second copy left new chapters behind | fixed | the command now exits with 2 where a change or removal in the folder stays behind |
+| [second-restore-drops-later-place](second-restore-drops-later-place.md) | Restoring a later backup after an earlier one dropped the latest place | fixed | the same backup, restored again after the student has gone on, can push out an older place that it had restored, and names it |
 | [second-restore-reuses-ids](second-restore-reuses-ids.md) | A second restore reused ids | fixed | a new field between nodes |
 | [second-restore-undoes-first](second-restore-undoes-first.md) | Restoring an earlier backup after a later one set a student back | fixed | none |
 | [second-store-beside-running-shard](second-store-beside-running-shard.md) | Empty nodes founded a second store beside a running shard | fixed | speed: a new store is founded 0.1 s later |
+| [second-trim-drops-first-caption](second-trim-drops-first-caption.md) | Moving only a trim's end dropped the first caption | fixed | none |
 | [seed-1000376](seed-1000376.md) | A start whose first frame is lost waits too long for a second silent edge | fixed | none |
 | [seed-106592](seed-106592.md) | A new run was braked by the last one's holds | fixed | none |
 | [seed-1101902](seed-1101902.md) | A refusal on a kept connection comes late | fixed | none |
@@ -612,6 +639,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [short-stall-closes-edge](short-stall-closes-edge.md) | After a network stall of 500 ms, an idle edge refused newcomers and dropped viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [sign-out-leaves-token-in-tab](sign-out-leaves-token-in-tab.md) | Sign out left a working token in the tab's storage | fixed | a tab from before the upgrade is signed out at its next reload |
 | [sign-out-spares-uploading-tab](sign-out-spares-uploading-tab.md) | A tab that was uploading survived Sign out | fixed | none |
+| [signed-out-401-is-not-json](signed-out-401-is-not-json.md) | A request that a sign-out interrupted got a 401 that was not JSON | fixed | none |
 | [signed-out-tab-redirects-next-launch](signed-out-tab-redirects-next-launch.md) | A signed-out tab sent the next student to the last one's lecture | fixed | none |
 | [signed-out-teacher-still-publishes](signed-out-teacher-still-publishes.md) | A signed-out teacher's open requests still changed lectures | fixed | a read of the store for each change and each 8 MiB of an upload. Without a quorum each waits up to 1 s for it |
 | [sigterm-hangs-on-hung-library](sigterm-hangs-on-hung-library.md) | A stream server with a hung file did not exit on SIGTERM | fixed | none |
@@ -643,6 +671,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [step-after-refusal-undoes-seek](step-after-refusal-undoes-seek.md) | After a final refusal, a step by one frame undoes the seek before it | fixed | none |
 | [still-slides-refused](still-slides-refused.md) | A capture of still slides in Matroska was refused as undecodable | fixed | the warning for a still picture that cannot be decoded names only its first second |
 | [stopped-copy-refuses-replaced-lecture](stopped-copy-refuses-replaced-lecture.md) | A copy that stopped in an upload refused that lecture once it was replaced | fixed | two more requests for each copied lecture |
+| [store-outage-slows-uploads](store-outage-slows-uploads.md) | Without a quorum, an upload waited a second for each part | fixed | until a studio hears that the store is back, which it asks every second, it may store parts other than the last for a teacher who has just been signed out |
+| [stored-caption-track-still-cannot-be-deleted](stored-caption-track-still-cannot-be-deleted.md) | A caption track of 0.5.0 still could not be deleted | fixed | `lectures replace` finds a malformed `--remove-captions` only after converting |
+| [stored-long-cue-stops-export](stored-long-cue-stops-export.md) | A long cue that 0.5.0 had stored stopped `lectures export` | fixed | none |
 | [studio-401-is-not-json](studio-401-is-not-json.md) | A studio's 401 was not the documented JSON | fixed | none |
 | [studio-before-mount-loses-upload](studio-before-mount-loses-upload.md) | A studio that started before its mount confirmed uploads, and lost them | fixed | a library has a new file, `identity`. A studio is not ready until a director, an edge or a stream server has answered it |
 | [studio-takes-spent-link](studio-takes-spent-link.md) | Without a quorum, a studio took a spent link | fixed | without a quorum a program's bare token gets 503 at a studio |
@@ -668,6 +699,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [token-after-sign-out-is-void](token-after-sign-out-is-void.md) | A token from just after a sign-out was void | fixed | `convoy sign-out` takes a second longer |
 | [token-with-newline-never-plays](token-with-newline-never-plays.md) | A token with a final newline loaded, and never played | fixed | none |
 | [torn-last-writes-stop-shard](torn-last-writes-stop-shard.md) | A power cut that tore unsynced writes stopped the shard | fixed | none |
+| [transcript-box-finds-unspoken-words](transcript-box-finds-unspoken-words.md) | The transcript's box showed Chinese and Thai lines that lack the word | fixed | none |
+| [transcript-box-misses-words](transcript-box-misses-words.md) | The transcript's box missed Korean and Arabic words, and parts of compounds | fixed | none |
 | [transcript-filter-disagrees](transcript-filter-disagrees.md) | The transcript's box disagreed with the course's search | fixed | the box no longer finds the middle of a word, or a beginning of under four letters |
 | [trim-drops-first-caption](trim-drops-first-caption.md) | A trim dropped a caption that lay wholly in the part that the teacher kept | fixed | a trimmed lecture's description may have `trim_moved_by` |
 | [trim-without-cues-breaks-search](trim-without-cues-breaks-search.md) | A trim that emptied a caption track took the lecture out of the search | fixed | none |
@@ -702,9 +735,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [up-after-drain](up-after-drain.md) | `convoy up` could not start after a drain | fixed | none |
 | [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | fixed | After a handover or a recovery, a player sends up to four more reports |
 | [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |
+| [upload-without-room-waits-silently](upload-without-room-waits-silently.md) | An upload waited for room without a word | fixed | none |
 | [used-launch-undoes-sign-out](used-launch-undoes-sign-out.md) | Posting a launch again undid a sign-out | fixed | none |
 | [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfill a link that another program uses steadily | fixed | none |
 | [waiting-link-undoes-sign-out](waiting-link-undoes-sign-out.md) | A link that waited for the store undid a Sign out | fixed | none |
+| [watched-again-stays-watched](watched-again-stays-watched.md) | A lecture stayed "Watched" when it was watched again | fixed | [look-up-removes-watched](look-up-removes-watched.md) is open again |
 | [weekly-compaction-never-comes](weekly-compaction-never-comes.md) | In a quiet store an erased id stayed in the files | fixed | speed: a replica compacts the keys that it gives to a new shard, and all its files after a restart that interrupts a purge. Format: the key `\xff/purge` |
 | [went-back-drops-returned-student](went-back-drops-returned-student.md) | A restore left out what a once-erased student had saved since | fixed | none |
 | [withdrawn-keys-still-trusted](withdrawn-keys-still-trusted.md) | A platform could not withdraw its last key | fixed | Availability: a platform that answers with an empty key set by mistake locks its students out until the next fetch, 2 s after a refusal. |

@@ -1,9 +1,9 @@
 # A restarted edge sends viewers back before it has reached a healthy, distant store
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger.** A lone edge is killed, and restarted a second later. Its stream servers are near. Two of the three replicas are 40 ms away, each way (`MS` sets that). All replicas serve throughout.
 
@@ -17,4 +17,4 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** One crash, with replicas in other regions. It is not K14, which needs a cut and lies in `StoreClient::deadline_of`.
 
-**Test.** `tests/open_bugs/cluster/restarted-edge-sends-viewers-back`, which is expected to fail.
+**Fix.** It went with [the fix for an edge that was cut off](K14-sent-back-with-healthy-store.md), and has no test of its own. The script shows it on 0.5.0, and no longer does.
