@@ -109,7 +109,8 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.assertTrue(self.edit(hidden, {"release": "now"}).json["confirmed"])
         self.await_status(self.student, hidden, 200)
 
-    def test_a_repeated_command_opens_nothing_at_an_edge_with_an_old_copy(self):
+    # It runs last, by its name, as it leaves the shared cluster a second dead edge.
+    def test_three_runs_after_a_restore_open_nothing_at_an_edge_with_an_old_copy(self):
         lecture = self.lecture()
         backup = self.back_up()
         self.edit(lecture, {"release": "never"})
@@ -209,7 +210,7 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
 
 class InABucket(InAFolder):
     make_cluster = vars(test_studio.InABucket)["make_cluster"]
-    test_a_repeated_command_opens_nothing_at_an_edge_with_an_old_copy = None  # Only folders have copies.
+    test_three_runs_after_a_restore_open_nothing_at_an_edge_with_an_old_copy = None  # Only folders have copies.
 
     def back_up(self):
         backup = self.folder / self.course
