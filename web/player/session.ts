@@ -286,7 +286,9 @@ export class Session implements Environment {
     // A start that waits stands where it was pressed, whatever the page has learnt since.
     const from = this.standing && this.options.frame === undefined ? this.pressedFrom : this.from;
     this.seek(frame);
-    this.chosenFrom = from;
+    // The page did not open at a place that a trim has cut off, so that one is kept.
+    if (from !== undefined && from >= firstFrame(this.lecture) && from <= this.lecture.frames)
+      this.chosenFrom = from;
   }
 
   async setSpeed(speed: number): Promise<void> {

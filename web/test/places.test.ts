@@ -84,6 +84,22 @@ describe("a page that opens where the student left off", () => {
     await assertKeeps(page, session, []);
   });
 
+  for (const [side, trimmed] of Object.entries({
+    end: { frames: 2000 },
+    start: { trim: { first: 5000 } },
+  })) {
+    test(`keeps a place that is trimmed off the ${side}, if it skips before it plays`, async (t) => {
+      const page = returning(t);
+      page.lecture = { ...page.lecture, ...trimmed };
+      const session = await page.open();
+      session.skipTo(session.position + 125);
+      await play(page, session);
+      await pause(page, session);
+      assert.deepEqual(page.store.frames, [session.position, 3000]);
+      assert.deepEqual(offered(session), []);
+    });
+  }
+
   test("keeps that place if a script plays and at once goes somewhere else", async (t) => {
     const page = returning(t);
     const session = await page.open();
