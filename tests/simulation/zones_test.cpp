@@ -256,6 +256,23 @@ TEST(Zones, TheLastOnePlaysOnAndTakesNewcomersWhenTheOthersAreDead) {
   EXPECT_THAT(findings.outages, ::testing::IsEmpty());
 }
 
+TEST(Zones, TheLastOneRefusesNoStartOnceViewersHaveComeBack) {
+  Simulation simulation(kSeed, three_zones());
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed);
+  builder.add_loners(40, 5s, 7s, kFirstLoneLecture);
+  builder.add_loners(10, 12s, 14s, kFirstLoneLecture + 40);
+  const std::size_t audience =
+      simulation.add({.trace = builder.build(), .end = 30s, .zone = kLargestZone});
+  for (const Zone zone : {2, 3}) cluster.strike_zone(zone, ZoneFault::kFreeze);
+  simulation.run_until(11s);
+  const std::uint64_t refused = total(cluster, &EdgeStats::refused);
+  EXPECT_GT(refused, 0U);
+  simulation.run_until(18s);
+  EXPECT_EQ(simulation.findings(audience).screens_playing, 50);
+  EXPECT_EQ(total(cluster, &EdgeStats::refused), refused);
+}
+
 TEST(Zones, AnOutageOfTheWholeStoreMovesNobody) {
   Country country(kFault + 20s);
   const auto dialled = [&country] {

@@ -210,8 +210,15 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
   if (!viewer.place.held() && directory_.turns_newcomers_away())
     return Denial{.cause = Cause::kDraining};
   if (!viewer.place.held() && directory_.severed() && !viewer.referral.came_back()) {
-    viewer.referral.make();
-    return Denial{.cause = Cause::kDraining};
+    // A start at a chosen frame needs no store, so it need not repeat another's vain search.
+    const bool spared = viewer.request->origin == Origin::kStart && play.frame &&
+                        std::ranges::any_of(viewers_, [](const auto& other) {
+                          return other.second.referral.came_back() && other.second.place.held();
+                        });
+    if (!spared) {
+      viewer.referral.make();
+      return Denial{.cause = Cause::kDraining};
+    }
   }
   if (!viewer.place.held() && admission_.places_taken() >= directory_.crowded_from() &&
       !play.pass.empty() &&
