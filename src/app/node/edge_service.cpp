@@ -87,8 +87,7 @@ void measure_crossings(Readings& out, const EdgeStats& stats) {
 class EdgeService final : public Service {
  public:
   explicit EdgeService(const Context& context)
-      : context_(context),
-        loop_(context.loop),
+      : loop_(context.loop),
         library_(context.config.library),
         store_(loop_, context.store_seeds()),
         positions_(store_, context.config.platform.stored_issuer()),
@@ -256,7 +255,6 @@ class EdgeService final : public Service {
     reply(net::text_response(404, "no such path"));
   }
 
-  const Context& context_;
   net::EventLoop& loop_;
   media::DiskLibrary library_;
   store::StoreClient store_;
