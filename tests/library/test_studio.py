@@ -446,6 +446,8 @@ class InAFolder(unittest.TestCase):
         self.ask("PUT", f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language=en", cues)
         wait_until("the captions", lambda: self.watch(self.student, lecture, "/captions").status == 200)
         self.assertEqual(self.watch(self.student, lecture, "/captions").body, b"WEBVTT\n\n00:00:04.000 --> 00:00:08.000\nkept\n")
+        self.edit(lecture, {"trim": {"first": 100, "end": 250}})
+        wait_until("the cut", lambda: self.watch(self.student, lecture, "/captions").body == b"WEBVTT\n")
 
     def test_that_caption_also_outlasts_a_new_end(self):
         lecture = self.lecture()

@@ -121,8 +121,9 @@ void LectureEdit::apply(Lecture& lecture, const std::string& course, std::int64_
   if (chapters) lecture.chapters = *chapters;
   if (downloads) lecture.downloads = *downloads;
   if (trim) {
-    // An editor sends back the start as it was moved.
-    const bool same_start = trim->first == lecture.trim.first && trim->first != 0;
+    // An editor that changes the end sends back the start as it was moved.
+    const bool same_start =
+        trim->first == lecture.trim.first && trim->first != 0 && trim->end != lecture.trim.end;
     lecture.trim = fitted(*trim, lecture.recording);
     if (!same_start) lecture.trim_moved_by = lecture.trim.first - trim->first;
   }
