@@ -62,6 +62,8 @@ class EdgeDirectory {
   // In an outage of the store, what has lately become of the edge that viewers dial there, or of
   // this one if that is empty. The first call has that edge asked, so a later one knows more.
   virtual wire::EdgeHealth health_of(Time /*now*/, const Address& /*edge*/) const { return {}; }
+  // This edge hears no stream server, so for a while it must not call itself sound.
+  virtual void note_cut_off(Time /*now*/) const {}
   // Before the first map, a route to this edge alone.
   virtual wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const = 0;
   // The edge where a stream at `position` belongs, if that is another and has room for it.

@@ -86,6 +86,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   wire::EdgeHealth health_of(Time now, const Address& edge) const override {
     return witnesses_.health_of(now, edge);
   }
+  void note_cut_off(Time now) const override { witnesses_.note_trouble(now); }
   wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const override;
   std::optional<Address> better_edge(Time now, const RouteKey& group, Frame lecture_frames,
                                      double position) const override;

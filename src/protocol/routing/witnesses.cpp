@@ -173,7 +173,8 @@ void Witnesses::on_message(Time now, LinkId link, Encoding /*encoding*/, std::st
   control::Testimony testimony;
   if (!testimony.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
   witness->owes_since = kNever;
-  witness->sound = testimony.sound();
+  // An answer that was held up is from before whatever held it up.
+  witness->sound = testimony.sound() && now <= witness->asked + kRoundsToAnswer * kRound;
   witness->heard = now;
   witness->could_save = testimony.reached_ago_us() * 1us <= kFreshReach;
   // The answer may have been held up for any time, so its age counts from the question.

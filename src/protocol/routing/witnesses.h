@@ -36,6 +36,7 @@ class Witnesses final : public LinkHandler {
   // It hears no other edge and no director.
   bool alone() const { return alone_since_ != kNever; }
   wire::EdgeHealth health_of(Time now, const Address& edge) const;
+  void note_trouble(Time now) const { troubled_at_ = now; }
 
   Time poll(Time now, Time director_heard = kNever);
   // Give it the links that other edges open, too.
@@ -73,7 +74,7 @@ class Witnesses final : public LinkHandler {
   // Edges that viewers have left are witnesses too, until these times.
   mutable std::map<Address, Time> doubted_;
   Time poll_due_ = Time::min();
-  Time troubled_at_ = kNever;  // It last started, stalled or heard nobody.
+  mutable Time troubled_at_ = kNever;  // It last started, stalled or heard nobody.
   Time alone_since_ = kNever;
   Time reached_by_any_ = Time::min();
   Time next_round_ = Time::min();

@@ -121,6 +121,7 @@ void Connections::make_rounds(Time now) {
   const bool cut_off = table_.sources().links().answering() == 0;
   if (cut_off) {
     cut_off_at_ = now;
+    directory_.note_cut_off(now);
     notice_deafness(now);
   }
   auto foreseen = std::next(index_.begin(), std::min(kViewersForeseen, std::ssize(index_)));

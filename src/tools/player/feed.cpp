@@ -147,7 +147,7 @@ void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
     // cannot reach the store.
     const auto* unsaved = std::get_if<wire::Unsaved>(&message);
     const bool no_quorum = unsaved != nullptr && unsaved->reason == wire::UnsavedReason::kNoQuorum;
-    if (no_quorum) listener_.on_health(now, find(link)->address(), unsaved->edge);
+    if (no_quorum) listener_.on_health(now, find(link)->address(), *unsaved);
     if (!no_quorum || (is_present(link) && link != stalled_link_))
       listener_.on_notice(now, message);
   } else if (is_any_of<wire::AskAgain>(message)) {

@@ -31,7 +31,7 @@ class Feed {
     virtual void on_frames(Time now, const wire::Frames& frames) = 0;
     // The frames have stopped, and will not go on without a request.
     virtual void on_lost(Time now, const Loss& loss) = 0;
-    virtual void on_health(Time now, const Address& edge, wire::EdgeHealth health) = 0;
+    virtual void on_health(Time now, const Address& edge, const wire::Unsaved& answer) = 0;
     virtual void on_overloaded(Time now, const Address& edge) = 0;
     // The edge was only slow, and its frames can go on where they stopped. True if they should.
     virtual bool on_revived(Time now) = 0;

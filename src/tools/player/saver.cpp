@@ -101,7 +101,7 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
   }
   context_.events.on_unsaved(now, unsaved.sequence, superseded);
   lacks_quorum_ = !superseded;
-  refused_in_stall_ |= lacks_quorum_ && unsaved.sequence > stalled_after_;
+  refused_in_stall_ |= lacks_quorum_ && sent_since_silence(unsaved.sequence);
   if (superseded) {
     superseded_ = true;
     behind_ = unsaved.kept;

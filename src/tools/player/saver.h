@@ -21,6 +21,7 @@ class Saver {
   bool lacks_quorum() const { return lacks_quorum_; }
   // And that answer is no older than the latest stall.
   bool cannot_save() const { return lacks_quorum_ && refused_in_stall_; }
+  bool sent_since_silence(std::uint64_t sequence) const { return sequence > stalled_after_; }
   // The viewing has not played since that place was acknowledged. Another may have replaced it.
   bool rests_at(Frame position) const { return resting_ && !wanted_ && acknowledged_ == position; }
   // The position that is still to be acknowledged, if any.

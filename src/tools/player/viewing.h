@@ -57,8 +57,8 @@ class Viewing : private Feed::Listener {
   void on_overloaded(Time now, const Address& edge) override {
     supply_.explain(edge, now + timing::kQuietSpell);
   }
-  void on_health(Time now, const Address& edge, wire::EdgeHealth health) override {
-    supply_.judge(edge, health, now);
+  void on_health(Time now, const Address& edge, const wire::Unsaved& answer) override {
+    if (saver_.sent_since_silence(answer.sequence)) supply_.judge(edge, answer.edge, now);
   }
   bool on_revived(Time now) override;
   void on_notice(Time now, const wire::EdgeMessage& message) override;

@@ -45,7 +45,7 @@ export interface FeedListener {
   /** The frames have stopped, and will not go on without a request. */
   onLost(loss: Loss): void;
   onOverloaded(edge: string): void;
-  onHealth(edge: string, health: EdgeHealth | undefined): void;
+  onHealth(edge: string, health: EdgeHealth | undefined, sequence: number): void;
   /** The edge was only slow. The frames go on where they stopped, and no request is needed. */
   onRevived(): void;
   onNotice(notice: Notice): void;
@@ -240,7 +240,8 @@ export class Feed implements LinkEvents {
       case "unsaved":
       case "ticket":
         this.watch.onSaveAnswered(message.sequence);
-        if (message.type === "unsaved") this.listener.onHealth(link.edge, message.edge);
+        if (message.type === "unsaved")
+          this.listener.onHealth(link.edge, message.edge, message.sequence);
         // An edge that the viewer has left, or that has sent its viewers away, may be the only one
         // that cannot reach the store.
         if (link !== this.link || link === this.stalledLink) {

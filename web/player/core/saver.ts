@@ -114,6 +114,10 @@ export class Saver {
     if (silence) this.stalledAfter = this.options.device.lastSequence;
   }
 
+  sentSinceSilence(sequence: number): boolean {
+    return sequence > this.stalledAfter;
+  }
+
   want(position: number): void {
     if (this.erased || this.restsAt(position)) return;
     this.resting = !this.options.playing();
@@ -162,7 +166,7 @@ export class Saver {
 
   onAnswer(answer: Message<"saved" | "unsaved" | "ticket">): void {
     this.lacksQuorum = answer.type === "unsaved" && answer.reason === "no_quorum";
-    this.refusedInStall ||= this.lacksQuorum && answer.sequence > this.stalledAfter;
+    this.refusedInStall ||= this.lacksQuorum && this.sentSinceSilence(answer.sequence);
     if (answer.type === "ticket") {
       // A page that has stopped playing leaves the ticket unused, and saves without claiming.
       if (this.claims) this.epoch = Math.max(this.epoch, answer.epoch);

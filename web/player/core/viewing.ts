@@ -541,8 +541,9 @@ export class Viewing implements FeedListener {
     this.supply.explain(edge, this.environment.now() + QUIET_SPELL_MS);
   }
 
-  onHealth(edge: string | undefined, health: EdgeHealth | undefined): void {
-    this.supply.judge(edge, health, this.environment.now());
+  onHealth(edge: string, health: EdgeHealth | undefined, sequence: number): void {
+    if (this.saver.sentSinceSilence(sequence))
+      this.supply.judge(edge, health, this.environment.now());
   }
 
   onNotice(notice: Notice): void {
@@ -560,7 +561,8 @@ export class Viewing implements FeedListener {
     if (notice.type === "rewound") return this.onRewound(notice.frame);
     if (notice.type === "ask_again") return this.endWait();
     this.saver.onAnswer(notice);
-    if (notice.type === "unsaved") this.onHealth(this.supply.silent, notice.silent);
+    if (notice.type === "unsaved")
+      this.supply.judge(this.supply.silent, notice.silent, this.environment.now());
     if (!this.supply.lost || this.jump || !this.saver.cannotSave) return;
     // A recovery that is still to be admitted would wait as long again for the same answer.
     this.place.gateIfStalled(this.buffer.end);
