@@ -15,12 +15,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [dashboard-misleads](dashboard-misleads.md) | The dashboard and the zones' outlook mislead | open | none |
 | [dead-proxy-raises-no-alert](dead-proxy-raises-no-alert.md) | No alert fires for a proxy that has been dead since the edges started | open | none |
 | [drain-stacks-key-frames](drain-stacks-key-frames.md) | Draining an edge under a class on slides breaks the rate for good | open | none |
+| [earlier-pause-overtakes-later-device](earlier-pause-overtakes-later-device.md) | After an outage, an earlier pause goes before the device that played last | open | none |
 | [edge-drops-servers-that-director-cannot-hear](edge-drops-servers-that-director-cannot-hear.md) | Edges hang up on sound stream servers that the director cannot hear, so a crash strands viewers for good | open | none |
+| [failing-studio-draws-all-bodies](failing-studio-draws-all-bodies.md) | During one upload, nginx sends every caption file to the studio that has lost its library | open | none |
 | [frames-new-tab-is-signed-out](frames-new-tab-is-signed-out.md) | A tab that is opened from another site's frame is not signed in | open | none |
 | [frozen-edges-promises-outlive-it](frozen-edges-promises-outlive-it.md) | A frozen edge's promised slots stay taken for up to 13 s | open | none |
 | [halved-link-strands-viewers](halved-link-strands-viewers.md) | A lone edge's halved link stays full, and a few who are shed never hear it | open, and rarer. [The trace](../jammed-links.md#the-halved-link-traced) found other causes than this page guesses | Those who stay lose the rate for 10 s or more, at worst to the end of the run. Up to six others get no more frames and no `detached` |
 | [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | open | A healthy edge drains for a moment, and may hand viewers over |
 | [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
+| [hls-stays-beside-drained-edge](hls-stays-beside-drained-edge.md) | A player stays on HLS, and saves no place, while its page's edge refuses beside an idle one | open | none |
 | [K1-two-old-disks-lose-a-save](K1-two-old-disks-lose-a-save.md) | Two old disks of five answer without an acknowledged save | open | none |
 | [K12](K12.md) | An edge that was cut off from the store left its viewers unsaved, if there was no director or no room | fixed, wherever a stream server reaches the store | stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica |
 | [K13-frozen-after-overload-goes-on-unsaved](K13-frozen-after-overload-goes-on-unsaved.md) | Victims of an edge that had been overloaded went on unsaved | partly fixed | with no quorum, a recovery from an overloaded edge waits for one failed save |
@@ -57,12 +60,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K51-reset-zone-stays-unsaved](K51-reset-zone-stays-unsaved.md) | A cut that resets connections leaves the director's zone unsaved | open | none |
 | [K9](K9.md) | With one replica dead, a second that restarts never serves | mended by [five replicas](../five-replicas.md). It stays a limit of three | availability |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
+| [last-edge-refuses-every-start](last-edge-refuses-every-start.md) | The last edge left refused every start once | partly fixed | on an edge that is really cut off and holds a viewer who came back, a start at a chosen frame plays unsaved until it is handed over |
 | [load-fails-trimmed-lecture](load-fails-trimmed-lecture.md) | `convoy load` reports broken promises for a lecture that a teacher has trimmed | open | none |
 | [lone-student-refused-on-idle-edge](lone-student-refused-on-idle-edge.md) | The only student on a slow edge is refused at two seeks a second | open | none beyond that of [the share](one-students-seeks-refuse-others.md) |
 | [look-up-removes-watched](look-up-removes-watched.md) | A look at one moment takes "Watched" from a finished lecture | open | none |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
 | [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
 | [new-director-misjudges-lost-zone](new-director-misjudges-lost-zone.md) | A director elected after a zone's loss leaves a third of the room unused | open | none |
+| [nginx-replay-revives-cancelled-upload](nginx-replay-revives-cancelled-upload.md) | nginx repeats an abandoned creation, and so brings a cancelled upload back as an empty one | open | none |
 | [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
 | [one-large-frame-closes-idle-edge](one-large-frame-closes-idle-edge.md) | One large frame in a lecture makes an idle edge refuse every start | open | none |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
@@ -91,8 +96,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [sized-cluster-refuses-its-trace](sized-cluster-refuses-its-trace.md) | A cluster built as `sim --size` says refuses students of the same trace | open | none |
 | [sleeping-links-refuse-start](sleeping-links-refuse-start.md) | One stalled server has a start refused, as the other distant servers' links are asleep | open | none |
 | [speed-change-late-at-frozen-edge](speed-change-late-at-frozen-edge.md) | A change of speed spends 200 ms waiting for a route, and then starts late | open | none |
+| [speed-in-outage-refused-late](speed-in-outage-refused-late.md) | With no quorum, a change of speed in a waiting "continue" is refused late | open | none |
 | [status-alarms-after-install](status-alarms-after-install.md) | The installation's last check shows false TROUBLE lines | open | none |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
+| [stored-overlaps-block-other-captions](stored-overlaps-block-other-captions.md) | A track of 0.5.0 with many overlapping cues keeps every other language out | open | none |
 | [streams-stay-away-from-idle-home](streams-stay-away-from-idle-home.md) | In a nearly full cluster, streams never move back to their own zone's idle servers | open | none |
 | [tabs-started-together-share-one-pass](tabs-started-together-share-one-pass.md) | Two screens of one account that start together count as one pass | fixed for screens that start on one edge | none |
 | [taking-offer-in-full-cluster-stops-lecture](taking-offer-in-full-cluster-stops-lecture.md) | In a full cluster, "Continue from 20:01" ends a playing student's stream and gives their place away | open | none |
@@ -187,6 +194,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [crowded-edge-refuses-resume](crowded-edge-refuses-resume.md) | A crowded edge refused every resume of students whose own edge was cut off | fixed | such a student is still refused once, and asks again within a second |
 | [current-time-takes-link](current-time-takes-link.md) | Reading `currentTime` gave a link's moment to the wrong lecture | fixed | none |
 | [cut-avi-ingested-silently](cut-avi-ingested-silently.md) | An AVI file that was cut between two chunks was shortened with no warning | fixed | Ingest reads the head of each chunk of an AVI file once more. The time was not measured. |
+| [cut-edge-passes-for-sound](cut-edge-passes-for-sound.md) | An edge that was cut off for under a second passed for sound | fixed | with no quorum, a student's own outage still sends them back if their edge has just lost every stream server |
 | [cut-key-file-taken](cut-key-file-taken.md) | A key file that was cut inside a secret replaced the good keys | fixed | A hand-made key with an id of 8 hexadecimal digits and a secret of under 64 needs the line `# whole: ID` above it. |
 | [cut-off-edge-keeps-unfed-viewers-unsaved](cut-off-edge-keeps-unfed-viewers-unsaved.md) | An edge that was cut off kept viewers who needed no stream, and never saved them | fixed | none |
 | [cut-off-pair-sends-viewers-back](cut-off-pair-sends-viewers-back.md) | An edge that was cut off with a stream server sent viewers back | fixed | if the quorum, the directors and every other edge are all lost, viewers try the dead edges before they come back |
@@ -247,6 +255,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [erased-id-stays-in-damaged](erased-id-stays-in-damaged.md) | An erased id stayed for good in `damaged/` | fixed | none |
 | [erasure-dated-in-future-drops-later-viewings](erasure-dated-in-future-drops-later-viewings.md) | After a fast clock was mended, `erase` dropped later summaries too | fixed | new notes, `viewings/erased/TIME.STUDENT.ROW` |
 | [errors-cannot-be-dismissed](errors-cannot-be-dismissed.md) | Errors on the teacher's page could not be dismissed | fixed | none |
+| [exact-trim-keeps-cut-caption](exact-trim-keeps-cut-caption.md) | Trimming again from the moved start did not hide an earlier caption | fixed | saving the same trim twice drops that caption |
 | [export-leaves-named-characters](export-leaves-named-characters.md) | `export` left `&eacute;` in captions | fixed | the program links libxml2, which FFmpeg already needs |
 | [export-lost-in-power-cut](export-lost-in-power-cut.md) | A confirmed export was empty after a power cut | fixed | two syncs for each export |
 | [export-mangles-captions](export-mangles-captions.md) | `export` lost overlapping cues, and changed braces and backslashes | fixed | an export's cue times are rounded to 10 ms |
@@ -269,6 +278,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [firefox-leaves-unsaved](firefox-leaves-unsaved.md) | Firefox saved nothing on the way to another site | fixed | One more save when a student leaves a page. |
 | [firefox-misses-covering-bar](firefox-misses-covering-bar.md) | In Firefox, an offer under the page's own bar counted as read | fixed | none |
 | [firefox-without-cookies-blank](firefox-without-cookies-blank.md) | In a Firefox that blocks other sites' cookies, a launch ended in a blank frame | fixed | none |
+| [first-copy-makes-cluster-foreign](first-copy-makes-cluster-foreign.md) | The first copy of a media folder made nodes refuse the cluster's library | fixed | a copy of a folder must get `identity` before its first description |
 | [first-issuer-inherits-places](first-issuer-inherits-places.md) | A cluster's first `issuer` got the places of a platform that had none | fixed | a platform that gains an issuer must set `former_issuer = "none"` to keep its places. An edge with no issuer also asks the store which was first |
 | [flapping-network-ends-saving](flapping-network-ends-saving.md) | Two outages in a row moved a player to HLS for good | fixed | on a network that drops handshakes in silence, HLS starts 2 s later |
 | [floating-picture-wrong-in-pause](floating-picture-wrong-in-pause.md) | In a pause, picture in picture showed black or the wrong slide | fixed | the window's button shows Pause for those 0.4 s |
@@ -536,6 +546,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [relays-pile-up](relays-pile-up.md) | Two relayed links came to share a stream server, whose crash then broke the rate | fixed | a link that shares a relay asks a free one once a second, until it has moved |
 | [release-put-off-under-open-page](release-put-off-under-open-page.md) | A release that was put off showed as "isn't available" for good | fixed | none |
 | [release-wait-stuck-on-dead-edge](release-wait-stuck-on-dead-edge.md) | A page that waited for a release never opened once its edge had died | fixed | such a page fetches the map once |
+| [release-waits-for-old-closing](release-waits-for-old-closing.md) | A release waited for edges to confirm an old closing | fixed | none |
 | [reloads-evict-restored-place](reloads-evict-restored-place.md) | After a restore, one browser's reloads pushed out other devices' places | fixed | format: a restored place keeps 16 bits of its browser. One browser in 65,536 has places from 0.5.0 that pass for restored ones, and are listed last |
 | [removal-drops-buffer](removal-drops-buffer.md) | A removed lecture stopped with video still in its buffer | fixed | none |
 | [remove-ignores-course](remove-ignores-course.md) | `lectures remove ID --course A` deleted the lecture from every course | fixed | a script that passed such an option now fails |
@@ -544,6 +555,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [removed-lecture-says-no-access](removed-lecture-says-no-access.md) | A launched student was told "no access" for a removed lecture | fixed | none |
 | [reopened-link-skips-offer](reopened-link-skips-offer.md) | Back to a link's moment overwrote the saved place | fixed | none |
 | [repeated-closing-falsely-confirmed](repeated-closing-falsely-confirmed.md) | A repeated closing was confirmed without asking any edge | fixed | none |
+| [repeated-restored-opens-copies](repeated-restored-opens-copies.md) | A second `lectures restored` opened a hidden lecture at nodes with a copy | fixed | copies of a folder need such a lecture's description again before its teachers can watch it there |
 | [repeated-write-deletes-live-video](repeated-write-deletes-live-video.md) | A write that a gateway repeated made `replace` delete its new video | fixed | such a failure may leave unused files |
 | [replace-overwrites-captions](replace-overwrites-captions.md) | `replace` deleted captions that no option named | fixed | none |
 | [replace-resets-key-interval](replace-resets-key-interval.md) | `replace` reset the key interval | fixed | none |
@@ -645,6 +657,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [sigterm-hangs-on-hung-library](sigterm-hangs-on-hung-library.md) | A stream server with a hung file did not exit on SIGTERM | fixed | none |
 | [silent-after-edge-dies](silent-after-edge-dies.md) | A lecture played in silence once the edge that served the page had died | fixed | every page with the player has an audio context, and fetches the script for sound |
 | [six-uploads-block-teachers-page](six-uploads-block-teachers-page.md) | Six uploads blocked the teacher's page | fixed | none |
+| [skip-under-trim-erases-place](skip-under-trim-erases-place.md) | A skip before Play erased a place that a trim had cut off | fixed | none |
 | [skip-while-refused-erases-place](skip-while-refused-erases-place.md) | A skip during a refused start erased the student's place | fixed | none |
 | [slow-captions-block-others-trims](slow-captions-block-others-trims.md) | One course's caption file held up every other course's trims | fixed | as many caption files are converted at once as there are courses that send one |
 | [slow-clock-edge-ends-lecture](slow-clock-edge-ends-lecture.md) | One edge with a slow clock ended a lecture | fixed | a request for a removed lecture goes to up to seven edges |
@@ -687,6 +700,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [switching-handover-cuts-lead-in](switching-handover-cuts-lead-in.md) | A `handover` with `switching` got a lead-in with no key frame | fixed | none |
 | [take-over-by-one-click](take-over-by-one-click.md) | One click took over another course's lectures | fixed | none |
 | [take-over-moves-figures](take-over-moves-figures.md) | A take-over moved last term's figures to the new course | fixed | an edge keeps the owner's name for each viewer |
+| [take-over-opens-scheduled-lecture](take-over-opens-scheduled-lecture.md) | A take-over opened a lecture that was scheduled for later | fixed | none |
 | [take-over-skips-shared-lectures](take-over-skips-shared-lectures.md) | A take-over skipped lectures that the new course already borrowed | fixed | none |
 | [taken-offer-drops-paused-place](taken-offer-drops-paused-place.md) | Taking an offer in a pause left no way back | fixed | one save |
 | [teacher-signed-in-again-after-sign-out](teacher-signed-in-again-after-sign-out.md) | A teacher's tab signed itself in again after Sign out | fixed | none |
