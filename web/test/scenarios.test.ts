@@ -101,6 +101,7 @@ class Stage implements Environment {
     else if (word === "mark") this.marked = this.shown.length;
     else if (word === "smooth") this.assertSmooth();
     else if (word === "stands") assert.equal(this.shown.at(-1)!.frame, value);
+    else if (word === "stands-before") assert.ok(this.shown.at(-1)!.frame < value);
     else if (word === "runs") assert.deepEqual(this.runStarts(), rest.map(Number));
     else assert.fail("an unknown line");
   }

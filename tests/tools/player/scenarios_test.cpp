@@ -71,6 +71,10 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
       EXPECT_EQ(shown.back(), take<Frame>(line));
       return;
     }
+    if (word == "stands-before") {
+      EXPECT_LT(shown.back(), take<Frame>(line));
+      return;
+    }
     ASSERT_EQ(word, "runs");
     std::vector<Frame> starts;
     for (std::size_t i = 0; i < shown.size(); ++i) {
