@@ -70,7 +70,11 @@ EditionNumber Storage::begin_generation(EditionNumber known, LectureId taken,
 
 void Storage::require_own() const {
   if (!cluster_) return;
-  const auto read_own = [this] { return identity(remote() ? change_mark() : ""); };
+  // Only an old bucket needs its log for this, and a damaged log takes long to read.
+  const auto read_own = [this] {
+    const LibraryId stored = identity("");
+    return stored == 0 && remote() ? identity(change_mark()) : stored;
+  };
   // A folder may be unmounted at any time.
   const auto is = [&](LibraryId library) {
     return library != 0 && ((remote() && *verified_ == library) || read_own() == library);
