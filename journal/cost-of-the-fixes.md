@@ -113,3 +113,25 @@ Each had 28,571 students, about 24,000 playing at the end, and 17 edges, and use
 The changes were measured together, so we do not know what each costs. First saves were not timed apart from the rest of the 448,000. The players bring their own tokens, so exchanging a link for a sign-in was not timed.
 The night was cut at 150 s, while students are still arriving and before the rush on the new lecture begins at 300 s. So few streams have merged, and these figures do not compare with those of longer nights.
 Players and nodes share one machine, so a further round to the store costs less here than over a network.
+
+## The fixes after 0.5.0
+
+`69cf4110` and `66916bc9` ran in turn, three times each, on 32 otherwise idle AMD EPYC cores. The host took under 1% of any 10 s.
+
+```sh
+SEED=9501 UNTIL=400 FAULTS=330 benchmarks/night/run.sh build/convoy 1
+```
+
+| | `69cf4110` | `66916bc9` |
+|---|---|---|
+| Violations, refusals and rewinds | 0, 0, 0 | 0, 0, 0 |
+| First frame, p99.9, ms | 23.8, 23.6, 22.8 | 23.4, 22.4, 24.2 |
+| Save, median, ms | 209, 209, 209 | 210, 210, 210 |
+| Median recovery, ms | 338, 344, 360 | **381, 379, 375** |
+| Slowest recovery, s | 1.27, 1.35, 1.37 | 1.27, 1.37, 1.27 |
+| Processor seconds: store | 279, 271, 264 | **307, 295, 311** |
+| Whole cluster | 2,630, 2,567, 2,491 | 2,613, 2,504, 2,666 |
+| Handovers | 1,208, 1,395, 1,327 | 1,259, 3,108, 1,698 |
+
+The store takes 13% more processor time, and the median recovery is 10% slower. [The receipt](bugs/two-damaged-logs-lose-a-save.md) is the likely cause of the first, but the fixes were timed together.
+The slower recovery and the 3,108 handovers are untraced. Fixes after `66916bc9` were not timed.
