@@ -1,8 +1,7 @@
 # `cmake --build build --target deb` writes the Debian package into build/.
 
 install(TARGETS convoy RUNTIME DESTINATION bin)
-install(FILES convoy.toml DESTINATION /etc/convoy)
-install(FILES alerts.yml DESTINATION share/convoy)
+install(FILES convoy.toml alerts.yml DESTINATION share/convoy)
 install(FILES modules.conf DESTINATION lib/modules-load.d RENAME convoy.conf)
 install(FILES convoy-backup.service convoy-backup.timer DESTINATION /lib/systemd/system)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/convoy)
@@ -33,7 +32,7 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS ffmpeg)
 # Debian's etcd starts when it is installed, alone unless it has been told of its peers first.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, nginx | haproxy, prometheus")
-foreach(file conffiles postinst prerm)
+foreach(file postinst prerm postrm)
   list(APPEND CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/${file})
 endforeach()
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

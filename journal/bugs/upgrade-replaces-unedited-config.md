@@ -1,20 +1,12 @@
-# With an unedited config, the upgrade's step 1 breaks its step 2, and then `erase` and `export`
+# An upgrade replaced a config that had never been edited
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** new settings' comments reach only `/usr/share/convoy/convoy.toml`
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it. The file of 0.5.0 lists nodes that a cluster of 0.4.0 does not run. So the old program's backup failed, and afterwards `export`, `erase` and `stats`.
 
-**Trigger.** 0.4.0 runs from the packaged `convoy.toml`, never edited. Installing 0.5.0 replaces such a conffile without asking. The script makes that replacement itself, and needs `OLD_CONVOY`.
+**Cause.** The file was a conffile, which dpkg replaces without asking if it is unedited.
 
-**Expected.** The steps work as written.
+**Fix.** The package copies it into `/etc/convoy` at the first installation, and deletes it at a purge. The released package of 0.5.0 stays as it is.
 
-**Got.** Step 2's backup with the old program fails: "`role` must be stream, edge, store or director". After the restarts, `positions export` and `erase` exit 2 with "no studio can answer… Run this again", and `convoy stats` fails.
-
-**Runs.** 3 of 3. The control keeps the old file, and all succeed.
-
-**Cause.** packaging/convoy.toml now lists `studio-1`, `store-4` and `store-5`, which no step starts. The changelog says to keep the old program, but not its config.
-
-**How ordinary.** Only one-machine installations that use the defaults, or put their settings in /etc/default/convoy. The failures are loud.
-
-**Test.** None, as its script needs a build of 0.4.0.
+**Test.** `tests/shipping/package_test.sh` has dpkg install the package over one with such a conffile. The tester's script was not run again: it needs a build of 0.4.0, and only imitates dpkg.

@@ -15,7 +15,23 @@ for role in stream edge store director studio; do
 done
 promtool check rules --lint-fatal usr/share/convoy/alerts.yml >/dev/null
 promtool test rules "$alert_cases" >/dev/null
-convoy keys --config etc/convoy/convoy.toml create >/dev/null
+convoy keys --config usr/share/convoy/convoy.toml create >/dev/null
+
+# An upgrade keeps the config that an earlier release installed as a conffile, even if it was never
+# edited. The maintainer scripts are left out, as they would change this machine.
+mkdir -p old/{DEBIAN,etc/convoy} machine/var/lib/dpkg
+printf '%s\n' 'Package: convoy' 'Version: 0.4.0' 'Architecture: all' 'Maintainer: none' \
+  'Description: old' >old/DEBIAN/control
+echo /etc/convoy/convoy.toml >old/DEBIAN/conffiles
+echo '# as it was' >old/etc/convoy/convoy.toml
+dpkg-deb --raw-extract "${packages[-1]}" new
+rm new/DEBIAN/{post,pre}*
+for release in old new; do
+  dpkg-deb -Znone --build $release >/dev/null
+  dpkg --root=machine --log=dpkg.log --force-depends,not-root,bad-path --install $release.deb &>dpkg.out ||
+    { cat dpkg.out && exit 1; }
+done
+cmp {old,machine}/etc/convoy/convoy.toml
 
 convoy up >up.log &
 until grep -q Dashboard up.log; do
