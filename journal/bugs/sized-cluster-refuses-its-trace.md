@@ -1,20 +1,12 @@
-# A cluster built as `sim --size` says refuses students of the same trace
+# A cluster built as `sim --size` said refused students of the same trace
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** it asks for more edges
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it. Of 120 students, one in five paused. The three edges that it gave never admitted 18 of them.
 
-**Trigger.** 120 students, of whom one in five has paused, as docs/scale.md assumes. Run `convoy sim --size --edge-mbit-s 20 --frame-bytes 1500`, start that cluster, and replay the trace.
+**Cause.** It priced only viewers who were on a stream, whereas an edge keeps a place for all. And it took the whole link and all cores for room, where an edge takes 85% and 80%. The link that it gave for a stream server had the second mistake too.
 
-**Expected.** Everybody plays.
+**Fix.** The simulator books a place for each viewer, at their speed. Sizing and admission share the margins in `roles/room/margins.h`.
 
-**Got.** Its three edges never admit 18 students, for want of link. Likewise `release-night --scale 0.01 --until 960`, on its four edges of 100 Mbit/s: 8,170 refusals (one run).
-
-**Runs.** 3 of 3. In the control those students stop instead, and three edges admit all.
-
-**Cause.** `needs_of` (src/tools/sim/needs.cpp) prices only viewers who are on a stream. A real edge also books those who have paused or play from their buffer (`Admission::booked`). And it fills 80% of the whole link, though an edge's room is only 85%.
-
-**How ordinary.** Plain use, whenever links limit the edges and rounding up does not hide it.
-
-**Test.** `tests/open_bugs/operator/sized-cluster-refuses-its-trace`, which is expected to fail.
+**Tests.** `ClusterNeeds.EdgesKeepAPlaceForThoseWhoPauseButNotForThoseWhoStop`. `EdgesFollowWhicheverRunsOutFirst` had asserted the low figure.

@@ -1,3 +1,4 @@
+#include "adapters/media/disk_library.h"
 #include "end_to_end/harness.h"
 
 namespace convoy::end_to_end {
@@ -25,6 +26,16 @@ class Bench : public ProcessTest {
     return report;
   }
 
+  std::string library_with_lecture(int seconds) {
+    const std::string video = folder_.path() / "talk.mp4";
+    const std::string make =
+        "ffmpeg -v error -f lavfi -i testsrc=s=320x180:d=" + std::to_string(seconds) + " " + video;
+    EXPECT_EQ(std::system(make.c_str()), 0);
+    const std::string config = write("convoy.toml", "[library]\nfolder = \"library\"\n");
+    EXPECT_EQ(convoy({"ingest", video, "--config", config}).exit_code, 0);
+    return folder_.path() / "library";
+  }
+
   std::string trace_ = write("trace.csv", make_class_trace(kViewers, 19));
 };
 
@@ -39,12 +50,7 @@ TEST_F(Bench, StreamsMergeOverTlsAndEveryRoleIsMeasured) {
 }
 
 TEST_F(Bench, PlaysIngestedLecturesOfAnyLength) {
-  const std::string library = folder_.path() / "library";
-  const std::string video = folder_.path() / "talk.mp4";
-  const std::string make = "ffmpeg -v error -f lavfi -i testsrc=d=6:s=320x180 " + video;
-  ASSERT_EQ(std::system(make.c_str()), 0);
-  const std::string config = write("convoy.toml", "[library]\nfolder = \"library\"\n");
-  ASSERT_EQ(convoy({"ingest", video, "--config", config}).exit_code, 0);
+  const std::string library = library_with_lecture(6);
   trace_ = write("log.csv",
                  "time,student,action,lecture,value\n"
                  "2027-01-05T18:30:00Z,ana,play,100000,0\n"
@@ -55,6 +61,23 @@ TEST_F(Bench, PlaysIngestedLecturesOfAnyLength) {
   const json simulated = json::parse(
       convoy({"sim", "--trace", trace_, "--library", library, "--to", "10", "--json"}).output);
   EXPECT_NEAR(simulated.at("playing_viewers"), 1, 0.05);
+}
+
+TEST_F(Bench, KeepsToATrim) {
+  const std::string library = library_with_lecture(10);
+  const auto storage = media::open_storage({.folder = library});
+  storage->change(100000, media::Storage::Draft(*storage), [](media::Lecture& lecture) {
+    lecture.trim = {100, 200};
+  });
+  trace_ = write("log.csv",
+                 "time,student,action,lecture,value\n"
+                 "0,ana,play,100000,0\n0,bo,play,100000,\n0,cy,play,100000,5\n0,di,play,100000,5\n"
+                 "1,cy,skip,100000,-5\n1,di,pause,100000,\n1,di,seek,100000,1\n"
+                 "2,di,resume,100000,\n");
+  EXPECT_GE(clean_run({"--library", library, "--until", "8"}).at("frames_checked"), 4 * 100);
+  const json simulated = json::parse(
+      convoy({"sim", "--trace", trace_, "--library", library, "--to", "10", "--json"}).output);
+  EXPECT_NEAR(simulated.at("playing_viewers"), (4 + 4 + 5 + 5) / 10.0, 0.05);
 }
 
 TEST_F(Bench, WithoutMergingEachViewerCostsAStream) {

@@ -62,7 +62,7 @@ class ViewerEvents {
   virtual void on_shown(Time, Frame, std::string_view /*payload*/) {}
   virtual void on_ended(Time) {}
 
-  virtual void on_save_sent(Time, std::uint64_t /*sequence*/, Frame /*position*/) {}
+  virtual void on_save_sent(Time, LectureId, std::uint64_t /*sequence*/, Frame /*position*/) {}
   virtual void on_saved(Time, std::uint64_t /*sequence*/, Frame /*position*/) {}
   virtual void on_unsaved(Time, std::uint64_t /*sequence*/, bool /*superseded*/) {}
 };

@@ -3,14 +3,13 @@
 #include <cmath>
 #include <utility>
 
+#include "roles/room/margins.h"
+
 namespace convoy {
 namespace {
 
 // A transit is known only to the nearest look, and a rise is two of those.
 constexpr LinkWatch::Tolerance kTolerance{.least_links = 8, .delay = 45ms};
-// A failure brings its victims' handshakes all at once. So each place also keeps the bytes of one,
-// over the time that a recovery may take. That is little beside video, and much beside slides.
-constexpr double kSpareBytes = 3000 / to_seconds(promise::kRecovery);
 // With its reading and its headers, from docs/downloads.md.
 constexpr Work kDownloadedByte{.processor = 2e-9, .bytes = 1.05};
 // One in this many is enough to say that frames are late, or that victims are rushing in.

@@ -7,13 +7,11 @@
 
 #include "base/core/promises.h"
 
+#include "roles/room/margins.h"
+
 namespace convoy {
 namespace {
 
-// A core's speed varies with what its neighbours do, and newcomers need their answers.
-constexpr double kUsableProcessor = 0.8;
-// The rest absorbs bursts and handshakes.
-constexpr double kUsableLink = 0.85;
 // The interface also counts other programs' bytes. The list price has the headers, so only tunnels
 // and repeats make a byte dearer. What they add beyond this is set aside like another program's.
 constexpr double kMostBytesForOne = 1.2;

@@ -36,7 +36,9 @@ void ResumeChecker::on_viewing_began(Duration time, std::optional<Frame> frame,
   const auto allowed = std::exchange(may_continue_from_, std::nullopt);
   if (!allowed || !frame) return;
   ++witness_.findings.continues;
-  const auto matches = [&](Frame saved) { return frame == (saved < lecture_frames ? saved : 0); };
+  const auto matches = [&](Frame saved) {
+    return frame == std::max(saved < lecture_frames ? saved : 0, witness_.first_frame());
+  };
   if (std::ranges::any_of(*allowed, matches)) return;
   witness_.violation(Promise::kResume, time,
                      fmt::format("continued from frame {}, but the saved position was {}", *frame,
@@ -83,24 +85,22 @@ bool ResumeChecker::is_on_screen(Frame position, std::optional<Frame> stall) con
                       : stall && position >= *stall && -behind <= kStallReach;
 }
 
-void ResumeChecker::on_save_sent(Duration time, std::uint64_t sequence, Frame position,
-                                 std::optional<Frame> stall) {
+void ResumeChecker::on_save_sent(Duration time, LectureId lecture, std::uint64_t sequence,
+                                 Frame position, std::optional<Frame> stall) {
   check_deadlines(time);
   if (!waits_since_) waits_since_ = time;
   // The student's next player counts from 1 again, and gets no answers to the last one's saves.
   if (sequence < std::exchange(last_sequence_, sequence)) {
     for (Save& earlier : saves_) earlier.sequence = 0;
   }
-  Save save{time, sequence, witness_.lecture, position, viewing_};
-  const bool on_screen = is_on_screen(position, stall);
+  Save save{time, sequence, lecture, position, viewing_};
+  const bool on_screen = lecture == witness_.lecture && is_on_screen(position, stall);
   if (owed_ && (owed_->position ? owed_->position == position : on_screen)) owed_.reset();
   if (on_screen) {
     played_unsaved_ = (std::max(screen_.value_or(0), position) - position) * frame_length_;
   } else {
     for (const Save& place : last_places_) {
-      if (place.position != position) continue;
-      save.lecture = place.lecture;
-      save.viewing = place.viewing;
+      if (place.lecture == lecture && place.position == position) save.viewing = place.viewing;
     }
   }
   saves_.insert(std::ranges::upper_bound(saves_, save.viewing, {}, &Save::viewing), save);

@@ -26,7 +26,7 @@ class ResumeChecker {
 
   // `stall` is the socket's next frame in an outage. The viewer may save the first missing frame as
   // their place, which is that one or, while the edge holds frames, a later one.
-  void on_save_sent(Duration time, std::uint64_t sequence, Frame position,
+  void on_save_sent(Duration time, LectureId lecture, std::uint64_t sequence, Frame position,
                     std::optional<Frame> stall);
   void on_saved(Duration time, std::uint64_t sequence, Frame position);
   // It follows on_saved if the place is kept. Otherwise the student was erased.

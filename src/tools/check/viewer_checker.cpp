@@ -34,7 +34,8 @@ void ViewerChecker::on_seek(Time now, Frame target) {
   break_screen(time);
   const std::optional<Frame> from = screen_order_.next();
   if (skip_ && from && lecture_frames_ > 0) {
-    target = static_cast<Frame>(std::clamp<std::int64_t>(*from + *skip_, 0, lecture_frames_));
+    const Frame first = std::min(witness_.first_frame(), lecture_frames_);
+    target = static_cast<Frame>(std::clamp<std::int64_t>(*from + *skip_, first, lecture_frames_));
   }
   screen_order_.expect(target);
   recovery_.waive_place();
@@ -228,9 +229,10 @@ void ViewerChecker::on_ended(Time now) {
   on_stop(now);
 }
 
-void ViewerChecker::on_save_sent(Time now, std::uint64_t sequence, Frame position) {
+void ViewerChecker::on_save_sent(Time now, LectureId lecture, std::uint64_t sequence,
+                                 Frame position) {
   resume_.on_save_sent(
-      now - start_, sequence, position,
+      now - start_, lecture, sequence, position,
       recovery_.awaits_socket() || lost_in_wait_ ? socket_order_.next() : std::nullopt);
 }
 

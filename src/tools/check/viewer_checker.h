@@ -50,7 +50,7 @@ class ViewerChecker final : public ViewerEvents {
   void on_received(Time now, StreamId stream, Frame frame, std::string_view payload) override;
   void on_shown(Time now, Frame frame, std::string_view payload) override;
   void on_ended(Time now) override;
-  void on_save_sent(Time now, std::uint64_t sequence, Frame position) override;
+  void on_save_sent(Time now, LectureId lecture, std::uint64_t sequence, Frame position) override;
   void on_saved(Time now, std::uint64_t sequence, Frame position) override;
   void on_unsaved(Time now, std::uint64_t sequence, bool superseded) override;
 

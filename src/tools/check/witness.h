@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "tools/check/findings.h"
@@ -15,6 +16,7 @@ struct Rules {
   std::set<LectureId> tracked_lectures;  // Those that get an entry in Usage::groups.
   // Those of the zone that lists these students' network. Empty if none does.
   std::set<Address, std::less<>> own_edges;
+  std::map<LectureId, Frame> first_frames;  // Of the lectures whose start is trimmed away.
 };
 
 // Where a run is judged.
@@ -41,6 +43,9 @@ class Witness {
 
   Violation describe(Promise promise, Duration time, std::string what) const;
   std::vector<Service> services_since(Duration time) const;
+  Frame first_frame() const {
+    return rules.first_frames.contains(lecture) ? rules.first_frames.at(lecture) : 0;
+  }
 
   const Rules& rules;
   Findings& findings;

@@ -189,7 +189,8 @@ class LoadRun final : Actor {
   check::Rules rules() const {
     check::Rules rules{.frame_bytes = config_.library.frame_bytes,
                        .fresh_store = options_.fresh_store,
-                       .tracked_lectures = audience_.busy_lectures};
+                       .tracked_lectures = audience_.busy_lectures,
+                       .first_frames = trace_.first_frames};
     for (const auto& [name, node] : result_.nodes) {
       if (node.role == "edge" && !node.zone.empty() && node.zone == options_.zone) {
         rules.own_edges.insert(node.address);

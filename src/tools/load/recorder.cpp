@@ -125,9 +125,9 @@ void Recorder::on_ended(Time now) {
   next_.on_ended(now);
 }
 
-void Recorder::on_save_sent(Time now, std::uint64_t sequence, Frame position) {
+void Recorder::on_save_sent(Time now, LectureId lecture, std::uint64_t sequence, Frame position) {
   write(now, "save_sent", sequence, position);
-  next_.on_save_sent(now, sequence, position);
+  next_.on_save_sent(now, lecture, sequence, position);
 }
 
 void Recorder::on_saved(Time now, std::uint64_t sequence, Frame position) {

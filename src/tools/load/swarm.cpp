@@ -87,6 +87,10 @@ class Swarm::Viewer final : public PlayerHost {
     return token_;
   }
 
+  Frame first_frame(LectureId lecture) const override {
+    return swarm_.trace_.first_frame_of(lecture);
+  }
+
   // A player does not announce that it has finished, so it is looked at now and then.
   void wake_at(Time now, Time when) override { set_alarm(std::min(when, now + 1s)); }
 
@@ -105,7 +109,8 @@ class Swarm::Viewer final : public PlayerHost {
                                          static_cast<std::uint32_t>(seed), device_);
       ++swarm_.active_;
     }
-    if (row.value != TraceRow::kNoValue) return player_->play(now, row.lecture, row.value);
+    if (row.value != TraceRow::kNoValue)
+      return player_->play(now, row.lecture, std::max<Frame>(row.value, first_frame(row.lecture)));
     player_->play(now, row.lecture, std::nullopt, checker_.acknowledged(row.lecture));
   }
 

@@ -23,6 +23,8 @@ class PlayerHost {
   }
   // Asked at each dial, so that an expired token can be replaced.
   virtual std::string token(Time now) = 0;
+  // Where the lecture begins, which a trim may put after frame 0.
+  virtual Frame first_frame(LectureId /*lecture*/) const { return 0; }
   // After an action or a link event, Player::poll is next needed `when`, whatever the player last
   // said. For an owner of many players, who cannot afford to poll them all after each event.
   virtual void wake_at(Time /*now*/, Time /*when*/) {}

@@ -56,7 +56,7 @@ wire::Save Saver::take(Time now) {
       awaited_sequence_ <= std::max(pressed_after_, stalled_after_)) {
     awaited_sequence_ = ++context_.device.last_sequence;
     on_their_way_.emplace_back(awaited_sequence_, position);
-    context_.events.on_save_sent(now, awaited_sequence_, position);
+    context_.events.on_save_sent(now, lecture_, awaited_sequence_, position);
   }
   return {.sequence = awaited_sequence_,
           .position = position,

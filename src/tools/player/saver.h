@@ -9,7 +9,7 @@ namespace convoy::player {
 // it is acknowledged or a newer one replaces it.
 class Saver {
  public:
-  explicit Saver(Context& context) : context_(context) {}
+  Saver(Context& context, LectureId lecture) : context_(context), lecture_(lecture) {}
 
   // At first, the stored place from which the viewing continued.
   std::optional<Frame> acknowledged() const { return acknowledged_; }
@@ -55,6 +55,7 @@ class Saver {
   using Sent = std::pair<std::uint64_t, Frame>;  // A sequence and its position.
 
   Context& context_;
+  LectureId lecture_;
   std::optional<Frame> wanted_;
   Time wanted_at_;
   Time send_at_;

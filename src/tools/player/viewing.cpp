@@ -18,7 +18,7 @@ Viewing::Viewing(Context& context, Time now, LectureId lecture, std::optional<Fr
       near_(near),
       feed_(context, *this, now, lecture),
       buffer_(context.settings),
-      saver_(context) {
+      saver_(context, lecture) {
   saver_.press(now);
   const Device& device = context.device;
   if (frame && device.stored && device.lecture == lecture) saver_.continue_from(*device.stored);
@@ -53,7 +53,8 @@ void Viewing::resume(Time now) {
 
 void Viewing::seek(Time now, std::int64_t target) {
   const Frame last = feed_.lecture_frames() > 0 ? feed_.lecture_frames() : ~Frame{0};
-  const auto frame = static_cast<Frame>(std::clamp<std::int64_t>(target, 0, last));
+  const Frame first = std::min(context_.host.first_frame(lecture_), last);
+  const auto frame = static_cast<Frame>(std::clamp<std::int64_t>(target, first, last));
   early_skip_.reset();
   context_.events.on_seek(now, frame);
   connect_at_ = Time::min();

@@ -11,17 +11,19 @@ struct Load {
   double slots = 0;
   Work stream_servers;
   Work edges;
+  Work booked;  // On the edges, which also keep a place for each viewer who is on no stream.
 
   void add(const Load& other, double times) {
     slots += other.slots * times;
     stream_servers += other.stream_servers * times;
     edges += other.edges * times;
+    booked += other.booked * times;
   }
 
   // Keeps the larger of each figure.
   void raise_to(const Load& other) {
     slots = std::max(slots, other.slots);
-    for (const auto role : {&Load::stream_servers, &Load::edges}) {
+    for (const auto role : {&Load::stream_servers, &Load::edges, &Load::booked}) {
       (this->*role).processor = std::max((this->*role).processor, (other.*role).processor);
       (this->*role).bytes = std::max((this->*role).bytes, (other.*role).bytes);
     }

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <set>
 
+#include "roles/room/margins.h"
 #include "tools/load/audience.h"
 
 namespace convoy::sim {
@@ -43,8 +44,9 @@ ClusterNeeds needs_of(const Trace& trace, const Report& report, const Options& o
                       const Machines& machines) {
   const Load& peak = report.peak;
   const std::size_t viewers = load::forecast_audience(trace, report.to).peak_viewers;
-  const double full_edges = std::max(peak.edges.processor / machines.edge_cores,
-                                     mbit_s(peak.edges) / machines.edge_mbit_s);
+  const double full_edges =
+      std::max(peak.booked.processor / (kUsableProcessor * machines.edge_cores),
+               mbit_s(peak.booked) / (kUsableLink * machines.edge_mbit_s));
   const double full_servers = peak.slots / machines.server_slots;
   ClusterNeeds needs{
       .viewers = viewers,
@@ -54,6 +56,7 @@ ClusterNeeds needs_of(const Trace& trace, const Report& report, const Options& o
       .last_hop_mbit_s = mbit_s(peak.edges),
       .stream_servers_mbit_s = mbit_s(peak.stream_servers),
       .full_server_mbit_s = full_servers > 0 ? mbit_s(peak.stream_servers) / full_servers : 0};
+  needs.server_link_mbit_s = std::ceil(needs.full_server_mbit_s / kUsableLink);
   add_disks(needs, trace, options);
   return needs;
 }

@@ -21,8 +21,9 @@ struct ClusterNeeds {
   double last_hop_mbit_s = 0;        // At the peak, from all edges.
   double stream_servers_mbit_s = 0;  // Likewise.
   double full_server_mbit_s = 0;
-  double library_gb = 0;    // The renditions that the trace plays.
-  double positions_gb = 0;  // The most that the trace adds to each replica.
+  double server_link_mbit_s = 0;  // The link on which a server admits that much.
+  double library_gb = 0;          // The renditions that the trace plays.
+  double positions_gb = 0;        // The most that the trace adds to each replica.
 };
 
 ClusterNeeds needs_of(const Trace& trace, const Report& report, const Options& options,

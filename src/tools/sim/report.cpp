@@ -153,6 +153,7 @@ Json to_json(const ClusterNeeds& needs) {
           {"last_hop_mbit_s", needs.last_hop_mbit_s},
           {"stream_servers_mbit_s", needs.stream_servers_mbit_s},
           {"full_server_mbit_s", needs.full_server_mbit_s},
+          {"server_link_mbit_s", needs.server_link_mbit_s},
           {"library_gb", needs.library_gb},
           {"positions_gb", needs.positions_gb}};
 }
@@ -168,7 +169,7 @@ std::string to_table(const ClusterNeeds& needs, const Machines& machines) {
       "Library         {:>6.0f} GB, for the video that the trace plays\n",
       needs.viewers, needs.edges, machines.edge_cores, machines.edge_mbit_s,
       needs.last_hop_mbit_s / 1000, needs.stream_servers, machines.server_slots,
-      needs.full_server_mbit_s, needs.stream_servers_mbit_s / 1000, needs.shards,
+      needs.server_link_mbit_s, needs.stream_servers_mbit_s / 1000, needs.shards,
       std::ceil(needs.positions_gb * 1000), std::ceil(needs.library_gb));
 }
 

@@ -40,10 +40,14 @@ struct TraceRow {
 struct Trace {
   std::vector<TraceRow> rows;  // Sorted by time.
   std::vector<StudentId> students;
-  // The lengths of the lectures that are not synthetic. The reader leaves them 0, for whoever has
-  // the library to fill in.
+  // The ends of the lectures that are not synthetic. The reader leaves them 0, for whoever has the
+  // library to fill in.
   std::map<LectureId, Frame> ingested;
+  std::map<LectureId, Frame> first_frames;  // Of those whose start is trimmed away.
 
+  Frame first_frame_of(LectureId lecture) const {
+    return first_frames.contains(lecture) ? first_frames.at(lecture) : 0;
+  }
   Frame frames_of(LectureId lecture) const {
     return lecture < kSyntheticLectures ? kSyntheticFrames : ingested.at(lecture);
   }

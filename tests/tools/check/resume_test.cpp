@@ -49,12 +49,12 @@ TEST_F(Resume, AStoppedViewingsResentSaveIsNotTakenForTheNextLectures) {
   constexpr LectureId kOther = kLecture + 1;
   play(1000);
   flow(1s);
-  events.on_save_sent(now, 100, next);
+  events.on_save_sent(now, kLecture, 100, next);
   events.on_stop(now);
-  events.on_save_sent(now, 101, next);
+  events.on_save_sent(now, kLecture, 101, next);
   events.on_saved(now, 100, next);
   events.on_play(now, kOther, std::nullopt, speed);
-  events.on_save_sent(now, 102, next);
+  events.on_save_sent(now, kLecture, 102, next);
   events.on_saved(now, 102, next);
   events.on_play(now, kOther, std::nullopt, speed);
   events.on_feed_started(now, std::nullopt, speed, kSyntheticFrames, false);
@@ -210,10 +210,19 @@ TEST_F(Resume, ALateAnswerIsNotTakenForOneToAnEarlierPlayersSave) {
   acknowledges = false;
   stop();
   events.on_play(now, kLecture + 1, 0, speed);
-  for (std::uint64_t each = 1; each <= 3; ++each) events.on_save_sent(now, each, 314);
+  for (std::uint64_t each = 1; each <= 3; ++each) events.on_save_sent(now, kLecture + 1, each, 314);
   events.on_saved(now, 3, 314);
   events.on_saved(now, 2, 314);
   EXPECT_EQ(findings.violations.total(), 0);
+}
+
+TEST_F(Resume, AnotherLecturesLateSaveIsNotTakenForOneOfTheFramesOnTheScreen) {
+  play(0);
+  flow(2s);
+  events.on_save_sent(now, kLecture + 1, ++sequence, 17);
+  events.on_saved(now, sequence, 17);
+  EXPECT_EQ(events.acknowledged(kLecture), 1);
+  EXPECT_EQ(events.acknowledged(kLecture + 1), 17);
 }
 
 TEST_F(Resume, AViewingWhosePlaceIsKeptStillOwesSavesAndAnErasedOneDoesNot) {

@@ -64,7 +64,7 @@ class ScriptedViewer : public testing::Test {
   void save() { save(next); }
   void save(Frame position) {
     saved = position;
-    events.on_save_sent(now, ++sequence, position);
+    events.on_save_sent(now, kLecture, ++sequence, position);
     if (acknowledges) events.on_saved(now, sequence, position);
   }
 
