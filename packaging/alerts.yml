@@ -16,13 +16,17 @@ groups:
         annotations:
           summary: No stream server reports that it is ready, so nobody can start a lecture.
       - alert: ConvoyShardWithoutQuorum
-        # A dead replica reports nothing, so its shard is remembered for a day.
+        # A dead replica reports nothing, so its shard's number is remembered for a day, if the store
+        # still has that shard. The last clause notices one that has been silent for longer.
         expr: >-
           absent(convoy_serving == 1)
           or count_values("shard", convoy_shard > 0 and convoy_serving == 1) < 2
           or count_values("shard", convoy_shard and convoy_serving == 1 and convoy_voters == 5) < 3
-          or (count_values("shard", last_over_time(convoy_shard[1d]) > 0)
+          or (count_values("shard", last_over_time(convoy_shard[1d]) > 0
+                unless last_over_time(convoy_shard[1d]) > scalar(max(convoy_shards and convoy_serving == 1)))
               unless count_values("shard", convoy_shard and convoy_serving == 1))
+          or on () count(count_values("shard", convoy_shard > 0 and convoy_serving == 1))
+              < max(convoy_shards and convoy_serving == 1)
         for: 30s
         labels: {severity: page}
         annotations:
@@ -52,6 +56,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} cannot be reached through the proxy. Check the proxy, and that it lists this edge."
+      - alert: ConvoyProxyUnwatched
+        expr: convoy_proxy_unwatched == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The proxy has never answered {{ $labels.node }}. Check that it runs, and that this edge can reach proxy.url."
       - alert: ConvoyOutOfRoom
         expr: sum by (short_of) (rate(convoy_refused_for_total[2m]) + rate(convoy_let_go_total[2m])) > 0
         for: 2m

@@ -1,20 +1,12 @@
-# A position past the end is kept as it was sent
+# The protocol's text said that a position past the end is saved as the length
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it. A save of frame 500,000 in a lecture of 90,000 was exported as sent.
 
-**Trigger.** A save of frame 500,000 in a lecture of 90,000.
+**Cause.** Commit 1157c9af stopped cutting positions short, since that lost the place of a student beyond a trim that was later undone. It left the text as it was.
 
-**Expected.** 90,000. The script also passes once that sentence is gone.
+**Fix.** The text was corrected, and the code is unchanged. "Continue" never begins at such a place.
 
-**Got.** `export` gives 500,000.
-
-**Runs.** 3 of 3. The control passes: it saves 90,000.
-
-**Cause.** Commit 1157c9af changed the code, and not the document.
-
-**How ordinary.** Only with a player of one's own.
-
-**Test.** `tests/open_bugs/cluster/K17-position-past-the-end-is-kept`, which is expected to fail.
+**Test.** `Saving.APlacePastTheEndIsKeptForWhenATrimIsUndone`, which already passed.

@@ -1,20 +1,12 @@
-# The installation's last check shows false TROUBLE lines
+# The installation's last check showed false TROUBLE lines
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** one more report to the director at each change of a node's condition
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it. Just after `convoy stats` had found every node ready, `convoy status` said "No edge is ready".
 
-**Trigger.** The three commands of docs/running.md, step 4, pasted together: start the nodes, wait until `convoy stats` succeeds, run `convoy status`.
+**Cause.** A node reported its condition once a second, whereas `stats` asks the node itself.
 
-**Expected.** Eight nodes are `up`.
+**Fix.** A node reviews its condition before it answers on its admin port, and reports any change at once.
 
-**Got.** Up to all eight are `unready`, under lines such as "No edge is ready: nobody can start a lecture" and "Shard 1 has no quorum". Every node is ready by then.
-
-**Runs.** 3 of 3, and 5 of 6 single starts. The control waits 3 s, and shows no trouble in five starts.
-
-**Cause.** By reading: `stats` asks each node, but `Health` (src/roles/director/health.cpp) goes by periodic reports, and a node's first is made before it is ready.
-
-**How ordinary.** Most scripted installations. It passes within seconds.
-
-**Test.** `tests/open_bugs/operator/status-alarms-after-install`, which is expected to fail.
+**Test.** `ClusterHealth.AChangeOfConditionShowsAtOnce`.

@@ -302,6 +302,16 @@ TEST_P(Proxy, StatusNamesAnEdgeThatItDoesNotListAndItsOwnDeath) {
   wait_for_troubles("[]");
 }
 
+TEST_P(Proxy, AnEdgeThatStartsAfterItsDeathMeasuresThat) {
+  stop_proxy();
+  const std::string added = cluster_.add_node("edge");
+  cluster_.launch({added});
+  wait_until("the edge says that it is not reached", [&] {
+    const Outcome stats = convoy({"stats", added, "--config", cluster_.config_file()});
+    return stats.output.find("\"reached_through_proxy\":0") != std::string::npos;
+  });
+}
+
 TEST_P(Proxy, AnotherSiteUnderItsNameMakesNoEdgeUnready) {
   stop_proxy();
   const auth::KeyFolder keys{cluster_.config().keys.folder};

@@ -92,6 +92,39 @@ tests:
           - {labels: '{alertname="ConvoyViewersGetNothing"}', value: 1}
           - {labels: '{alertname="ConvoyProxyFails"}', value: 1}
 
+  - name: A shard that the store no longer has is not missed
+    interval: 1m
+    input_series:
+      - {series: 'convoy_shard{node="a"}', values: 1x20}
+      - {series: 'convoy_shard{node="b"}', values: 1x20}
+      - {series: 'convoy_shard{node="retired"}', values: 2x9 stale}
+      - {series: 'convoy_serving{node="a"}', values: 1x20}
+      - {series: 'convoy_serving{node="b"}', values: 1x20}
+      - {series: 'convoy_shards{node="a"}', values: 2x9 1x10}
+    promql_expr_test:
+      - expr: sum by (shard) (ALERTS{alertname="ConvoyShardWithoutQuorum"})
+        eval_time: 9m
+        exp_samples: [{labels: '{shard="2"}', value: 1}]
+      - expr: ALERTS{alertname="ConvoyShardWithoutQuorum"}
+        eval_time: 11m
+        exp_samples: []
+
+  - name: A shard that nobody remembers is missed, and so is a proxy that has never answered
+    interval: 1m
+    input_series:
+      - {series: 'convoy_shard{node="a"}', values: 1x10}
+      - {series: 'convoy_shard{node="b"}', values: 1x10}
+      - {series: 'convoy_serving{node="a"}', values: 1x10}
+      - {series: 'convoy_serving{node="b"}', values: 1x10}
+      - {series: 'convoy_shards{node="a"}', values: 2x10}
+      - {series: convoy_proxy_unwatched, values: 1x10}
+    promql_expr_test:
+      - expr: sum by (alertname) (ALERTS{alertstate="firing", alertname=~"Convoy(Shard|Proxy).*"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="ConvoyShardWithoutQuorum"}', value: 1}
+          - {labels: '{alertname="ConvoyProxyUnwatched"}', value: 1}
+
   - name: A backup is missed after a day, whichever director knew of the last
     interval: 1m
     input_series:

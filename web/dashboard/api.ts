@@ -18,6 +18,7 @@ export interface Moment extends Counts {
   viewers: number;
   receiving: number;
   streams: number;
+  unheard_edges: number;
 }
 
 export interface ClusterNode {
@@ -25,6 +26,7 @@ export interface ClusterNode {
   role: string;
   zone?: string;
   address: string;
+  admin_address?: string;
   state: string;
   obstacle: string;
   used: number;

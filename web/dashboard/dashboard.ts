@@ -11,6 +11,7 @@ const REFRESH_MS = 900;
 
 const convergence = new Convergence();
 let moments: Moment[] = [];
+let shown: { status: Status; at: Date } | undefined;
 
 /** No address has a token, as the history would keep it. A link's code is exchanged for one, once. */
 async function openLink(): Promise<void> {
@@ -22,11 +23,12 @@ async function openLink(): Promise<void> {
   else showTroubles("This link opens only once. Sign in with a token.");
 }
 
-/** A standby director's page gives its token to the elected one's, which it has opened. */
+/** A page gives its token to another director's, which it has opened. */
 function passTokenOn({ data, origin, source }: MessageEvent): void {
   const token = sessionStorage.getItem(TOKEN_KEY);
-  const elected = document.querySelector<HTMLAnchorElement>("#troubles a")?.origin;
-  if (data === ASK && origin === elected && token) (source as Window).postMessage(token, origin);
+  const links = [...document.querySelectorAll<HTMLAnchorElement>("#troubles a")];
+  const linked = links.some((link) => link.origin === origin);
+  if (data === ASK && linked && token) (source as Window).postMessage(token, origin);
   else if (source === opener && typeof data === "string") sessionStorage.setItem(TOKEN_KEY, data);
 }
 
@@ -53,6 +55,7 @@ function showTroubles(...troubles: (Node | string)[]): void {
 async function refresh(token: string): Promise<void> {
   const status = await get<Status>("status", token);
   await extendHistory(status, token);
+  shown = { status, at: new Date() };
   find("main").hidden = false;
   find("main").classList.remove("stale");
   find("#director").textContent = `Director ${status.director}`;
@@ -75,21 +78,32 @@ async function refresh(token: string): Promise<void> {
   if (lecture === convergence.lecture) convergence.add(sightings, status.totals.time);
 }
 
+function linkToDirector(address: string): HTMLElement {
+  const link = element("a", "", `Open the one at ${address}.`);
+  link.href = `${location.protocol}//${address}/`;
+  return Object.assign(link, { target: "_blank", rel: "opener" });
+}
+
 function explain(error: unknown): Node | string {
   if (error instanceof Unauthorized) return "That token is wrong or has expired.";
   if (!(error instanceof NotElected)) {
-    return `This director does not answer (${String(error)}). Trying again.`;
+    const others = (shown?.status.nodes ?? []).flatMap(({ role, name, admin_address }) =>
+      role === "director" && name !== shown?.status.director && admin_address
+        ? [" ", linkToDirector(admin_address)]
+        : [],
+    );
+    const advice =
+      "This director does not answer. Trying again. The command “convoy status” asks every director.";
+    return element("span", "", advice, ...others);
   }
   if (!error.elected) return "No director is elected yet. Playback goes on with the last map.";
-  const link = element("a", "", `Open the one at ${error.elected}.`);
-  link.href = `${location.protocol}//${error.elected}/`;
-  Object.assign(link, { target: "_blank", rel: "opener" });
-  return element("span", "", `${error.message} `, link);
+  return element("span", "", `${error.message} `, linkToDirector(error.elected));
 }
 
 function showFailure(error: unknown): void {
   if (error instanceof Unauthorized) sessionStorage.removeItem(TOKEN_KEY);
-  showTroubles(explain(error));
+  const age = shown ? [`The figures below are from ${shown.at.toLocaleString()}.`] : [];
+  showTroubles(explain(error), ...age);
   showPromises(indicators([], undefined));
   find("main").classList.add("stale");
 }

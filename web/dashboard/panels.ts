@@ -42,14 +42,18 @@ export function showPromises(indicators: Indicator[]): void {
 }
 
 export function showZones(zones: Zone[]): void {
-  const styles = { survived: "fine", unknown: "unknown", short: "check" };
+  const styles = { survived: "fine", unknown: "unknown", short: "check", down: "check" };
   const rows = zones.map(({ name, nodes, nodes_up, loss, needs }) => {
     const facts = needs.map(({ of, needed, left, finding }) => {
       const isRoom = of === "edges" || of === "slots";
       return finding || (isRoom ? `The other ${of} would be ${share(needed, left)} full.` : "");
     });
     const evidence = [...facts.filter(Boolean), `${nodes_up} of its ${nodes} nodes are up.`];
-    const cells = [element("span", styles[loss], loss), element("span", "", evidence.join(" "))];
+    const verdict = nodes_up === 0 ? "down" : loss;
+    const cells = [
+      element("span", styles[verdict], verdict),
+      element("span", "", evidence.join(" ")),
+    ];
     return element("li", "", element("b", "", name), ...cells);
   });
   find("#zones").replaceChildren(...rows);
@@ -88,8 +92,9 @@ export function showLectures(lectures: BusyLecture[], choose: (chosen: BusyLectu
 
 function tile(node: ClusterNode): HTMLElement {
   const loaded = node.capacity > 0 && !["down", "silent"].includes(node.state);
+  const state = (node.state !== "drained" && node.obstacle) || node.state;
   const facts = [
-    loaded && node.state === "up" ? "" : node.obstacle || node.state,
+    loaded && node.state === "up" ? "" : state,
     loaded ? `${count(node.used)}/${count(node.capacity)}` : "",
     loaded && node.state === "full" && node.limited_by ? `(${node.limited_by})` : "",
   ];

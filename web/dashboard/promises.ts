@@ -10,10 +10,15 @@ export interface Indicator {
 
 const WINDOW_SECONDS = 60;
 
+function lastMinute(history: Moment[]): Moment[] {
+  const now = history.at(-1)?.time ?? 0;
+  return history.filter(({ time }) => now - time <= WINDOW_SECONDS);
+}
+
 /** What the edges counted in the last minute of `history`. */
 function gainsIn(history: Moment[]): (name: keyof Counts) => number {
   const last = history.at(-1);
-  const first = history.find((moment) => last && last.time - moment.time <= WINDOW_SECONDS);
+  const [first] = lastMinute(history);
   return (name) => (last?.[name] ?? 0) - (first?.[name] ?? 0);
 }
 
@@ -24,6 +29,9 @@ function blindness(history: Moment[], status: Status): string | undefined {
   if (unheard.length > 0) return `no report from ${unheard.join(", ")}`;
   const edges = status.nodes.filter(({ role, state }) => role === "edge" && state !== "down");
   if (edges.length === 0) return "no edge reports";
+  if (lastMinute(history).some((moment) => moment.unheard_edges > 0)) {
+    return "an edge was silent for part of the minute";
+  }
   const seconds = Math.round(status.totals.time - (history[0] ?? status.totals).time);
   return seconds < WINDOW_SECONDS ? `this director knows only the last ${seconds} s` : undefined;
 }

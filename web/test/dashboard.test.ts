@@ -19,7 +19,7 @@ function moment(time: number, refused: number): Moment {
     recovered: 0,
     unfed: 0,
   };
-  return { time, refused, viewers: 0, receiving: 0, streams: 0, ...rest };
+  return { time, refused, viewers: 0, receiving: 0, streams: 0, unheard_edges: 0, ...rest };
 }
 
 test("a stream at nominal rate is drawn level, at any speed", () => {

@@ -8,11 +8,14 @@
 #include "app/commands/admin_client.h"
 #include "app/commands/store_console.h"
 #include "app/commands/table.h"
+#include "protocol/routing/condition.h"
 
 namespace convoy {
 namespace {
 
 using nlohmann::json;
+
+constexpr auto kReportDelay = 3s;  // A node that has just become ready may not have said so yet.
 
 struct ClientOptions {
   AdminClient operator()() const { return {config(), *directors}; }
@@ -59,7 +62,8 @@ void print_zones(const json& zones) {
   for (const json& zone : zones) {
     const json& needs = zone.at("needs");
     rows.push_back({text(zone.at("name")), text(zone.at("nodes_up")) + "/" + text(zone.at("nodes")),
-                    text(zone.at("loss")), load(needs.at(0)), load(needs.at(1))});
+                    zone.at("nodes_up") == 0 ? "down" : text(zone.at("loss")), load(needs.at(0)),
+                    load(needs.at(1))});
     for (const json& need : needs) {
       if (const std::string finding = text(need.at("finding")); !finding.empty())
         findings += fmt::format("WITHOUT {}  {}\n", text(zone.at("name")), finding);
@@ -112,7 +116,6 @@ std::string drain_path(const std::string& node) {
 
 // Repeats the order until it will outlast the director, who may change meanwhile.
 json give_order(AdminClient& client, const std::string& method, const std::string& path) {
-  constexpr auto kReportDelay = 3s;  // A peer that has just become ready may not have said so yet.
   constexpr auto kPatience = 15s;
   const auto start = std::chrono::steady_clock::now();
   const auto waited = [start] { return std::chrono::steady_clock::now() - start; };
@@ -179,8 +182,16 @@ Command::Action define_undrain(CLI::App& app) {
   app.add_option("node", *name, "The node's name")->required();
   return [make_client = add_client_options(app), name] {
     AdminClient client = make_client();
-    fmt::print("{} is {}\n", *name,
-               text(give_order(client, "DELETE", drain_path(*name)).at("state")));
+    json node = give_order(client, "DELETE", drain_path(*name));
+    const auto deadline = std::chrono::steady_clock::now() + kReportDelay;
+    while (node.at("obstacle") == kDrainingObstacle &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(100ms);
+      node = client.call("GET", drain_path(*name));
+    }
+    const std::string obstacle = node.at("obstacle");
+    fmt::print("{} is {}{}\n", *name, text(node.at("state")),
+               node.at("state") == "unready" ? ": " + obstacle : "");
     return 0;
   };
 }

@@ -149,26 +149,34 @@ std::optional<std::string> Node::obstacle() {
   return drain_began_ ? "stopping" : service_->obstacle();
 }
 
+bool Node::review_condition() {
+  const Condition before = condition_;
+  if (std::string current = obstacle().value_or(""); current != condition_.obstacle) {
+    spdlog::info("{}", current.empty() ? "ready" : "not ready: " + current);
+    condition_.obstacle = std::move(current);
+  }
+  service_->describe(condition_);
+  return condition_ != before;
+}
+
 Time Node::poll(Time now) {
   if (now < next_review_) return review_by_;
   const Duration stall = now - review_by_;
   longest_stall_ = std::max(longest_stall_, stall);
   if (stall > net::kStall) spdlog::warn("the process stalled for {} ms", stall / 1ms);
 
-  if (std::string current = obstacle().value_or(""); current != condition_.obstacle) {
-    spdlog::info("{}", current.empty() ? "ready" : "not ready: " + current);
-    condition_.obstacle = std::move(current);
-  }
-  service_->describe(condition_);
+  const bool changed = review_condition();
   if (drain_began_) watch_drain(now - *drain_began_);
   next_review_ = now + kReviewPeriod;
   // An idle node is reviewed when something else wakes it, as each beat to the director does.
   const bool idle = condition_.obstacle.empty() && service_->load() == 0;
-  return review_by_ = idle ? now + kIdleReviewPeriods * kReviewPeriod : next_review_;
+  review_by_ = idle ? now + kIdleReviewPeriods * kReviewPeriod : next_review_;
+  return changed ? now : review_by_;  // Another turn tells the director.
 }
 
 net::HttpResponse Node::serve_admin(const net::HttpRequest& request) {
   if (request.path == "/healthz") return net::text_response(200, "alive");
+  review_condition();  // Whoever is told "ready" may ask the director next.
   if (request.path == "/readyz") {
     const std::optional<std::string> problem = obstacle();
     return net::text_response(problem ? 503 : 200, problem.value_or("ready"));

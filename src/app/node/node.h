@@ -19,6 +19,8 @@ class Node final : private Actor {
 
  private:
   Time poll(Time now) override;
+  // Whether it has changed.
+  bool review_condition();
   void begin_drain();
   void watch_drain(Duration spent);
   std::optional<std::string> obstacle();

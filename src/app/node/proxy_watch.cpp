@@ -30,7 +30,11 @@ std::string ProxyWatch::trouble() const {
 }
 
 void ProxyWatch::measure(Readings& out) const {
-  if (!ever_answered_) return;
+  if (finding_ == Finding::kNone) return;
+  const bool unwatched = !ever_answered_ && visited_;
+  out.gauge("proxy_unwatched", unwatched ? 1 : 0,
+            "1 if requests come to the edge, although the proxy has never answered it");
+  if (unwatched) return;
   out.gauge("reached_through_proxy", finding_ == Finding::kReached ? 1 : 0,
             "1 if the edge's last request to itself through the proxy succeeded");
 }

@@ -53,6 +53,7 @@ class StoreService final : public Service {
     const store::ReplicaStats stats = replica_.stats();
     out.gauge("serving", replica_.ready() ? 1 : 0, "1 if the replica counts in quorums");
     out.gauge("shard", stats.shard, "The replica's shard, from 1, or 0 if it is in none");
+    out.gauge("shards", stats.shards, "How many shards its store has");
     out.gauge("voters", stats.voters, "How many replicas vote in that shard");
     out.gauge("files_checked", stats.files_checked ? 1 : 0,
               "1 if it has read all its positions since it started");

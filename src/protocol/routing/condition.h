@@ -22,6 +22,8 @@ struct Condition {
   // Whether its library has an ingested lecture. Absent if it has no library, or does not say.
   std::optional<bool> has_lectures;
   std::uint32_t voters = 0;  // For a replica: how many its shard has.
+
+  bool operator==(const Condition&) const = default;
 };
 
 }  // namespace convoy

@@ -237,7 +237,9 @@ Time Member::tend_link(Time now) {
   }
 
   const std::uint64_t shards = source_.shards_reached ? source_.shards_reached(now) : 0;
-  if (std::exchange(shards_reached_, shards) != shards) {
+  const bool changed = config_.condition != nullptr && *config_.condition != reported_;
+  if (changed) reported_ = *config_.condition;
+  if (std::exchange(shards_reached_, shards) != shards || changed) {
     next_beat_ = now;
     beats_ = 0;
   }

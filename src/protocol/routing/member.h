@@ -190,6 +190,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   Time last_heard_{};
   Time next_beat_{};
   std::uint64_t shards_reached_ = 0;
+  Condition reported_;
   std::uint64_t order_version_ = 0;
 };
 

@@ -48,7 +48,8 @@ json describe_moment(const Monitor::Moment& moment) {
   json object{{"time", to_seconds(moment.clock)},
               {"viewers", moment.viewers},
               {"receiving", moment.receiving},
-              {"streams", moment.streams}};
+              {"streams", moment.streams},
+              {"unheard_edges", moment.unheard_edges}};
   for (const IndicatorField& field : kIndicatorFields) {
     object[field.name] = moment.indicators.*field.member;
   }

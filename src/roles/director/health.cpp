@@ -9,11 +9,15 @@ namespace {
 
 constexpr std::uint32_t kMostShards = 1000;
 constexpr std::uint32_t kShardBits = 64;
+constexpr Duration kReportOverdue = control::kBeatInterval * 5 / 2;
 
 }  // namespace
 
 void Health::hear(Time now, const NodeName& name, Condition condition) {
-  heard_[name] = {now, std::move(condition)};
+  Heard& heard = heard_.try_emplace(name, Heard{now, now, {}}).first->second;
+  if (now - heard.when > kReportOverdue) heard.settled = now + kReportOverdue;
+  heard.when = now;
+  heard.condition = std::move(condition);
 }
 
 const Condition* Health::condition_of(Time now, const Roster::Entry& node) const {
@@ -49,9 +53,11 @@ std::string Health::obstacle_of(Time now, const Roster::Entry& node) const {
 }
 
 // After a freeze its first beat may come without a report.
-bool Health::is_current(Time now, const Roster::Entry& edge) {
+bool Health::is_current(Time now, const Roster::Entry& edge) const {
+  const auto heard = heard_.find(edge.info.name);
+  if (heard == heard_.end() || heard->second.when < heard->second.settled) return false;
   return edge.link != 0 && now - edge.last_heard <= control::kBeatInterval * 3 / 2 &&
-         now - edge.last_report <= control::kBeatInterval * 5 / 2;
+         now - edge.last_report <= kReportOverdue;
 }
 
 std::vector<NodeName> Health::unheard_edges(Time now) const {

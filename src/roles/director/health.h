@@ -26,8 +26,9 @@ class Health {
   std::string_view state_of(Time now, const Roster::Entry& node) const;
   // Why the node does not serve, in its own words. Empty if it does, or does not report.
   std::string obstacle_of(Time now, const Roster::Entry& node) const;
-  // Its viewers cannot yet have given up on it, and so are in no other edge's report.
-  static bool is_current(Time now, const Roster::Entry& edge);
+  // Its viewers are in no other edge's report. They cannot yet have given up on it, and those who
+  // asked several edges during its last silence have chosen one.
+  bool is_current(Time now, const Roster::Entry& edge) const;
   // Edges that may have viewers of whom nothing is known.
   std::vector<NodeName> unheard_edges(Time now) const;
   // Sentences, the gravest first.
@@ -38,6 +39,7 @@ class Health {
  private:
   struct Heard {
     Time when{};
+    Time settled{};  // Reports before this come just after a silence.
     Condition condition;
   };
 

@@ -262,14 +262,14 @@ void Leader::tick(Time now) {
     return mute;
   });
   publish(placement_.decide(clock(now), router_, edge_reports_, roster_.short_of_slots()));
-  monitor_.record_moment(clock(now), current_reports(now));
+  monitor_.record_moment(clock(now), current_reports(now), health_.unheard_edges(now).size());
 }
 
 std::vector<const LoadReport*> Leader::current_reports(Time now) const {
   std::vector<const LoadReport*> reports;
   for (const auto& [name, edge] : roster_.entries()) {
     const auto report = edge_reports_.find(name);
-    if (report != edge_reports_.end() && Health::is_current(now, edge))
+    if (report != edge_reports_.end() && health_.is_current(now, edge))
       reports.push_back(&report->second);
   }
   return reports;

@@ -40,8 +40,9 @@ void Monitor::count(const NodeName& edge, const Indicators& totals) {
   last = totals;
 }
 
-void Monitor::record_moment(Duration clock, const std::vector<const LoadReport*>& reports) {
-  Moment moment{.clock = clock, .indicators = counted_};
+void Monitor::record_moment(Duration clock, const std::vector<const LoadReport*>& reports,
+                            std::size_t unheard_edges) {
+  Moment moment{.clock = clock, .unheard_edges = unheard_edges, .indicators = counted_};
   for (const LoadReport* report : reports) {
     moment.viewers += report->load.used;
     moment.receiving += report->receiving;

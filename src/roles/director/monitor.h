@@ -17,6 +17,7 @@ class Monitor {
     std::uint64_t viewers = 0;
     std::uint64_t receiving = 0;
     std::uint64_t streams = 0;
+    std::size_t unheard_edges = 0;
     Indicators indicators;  // Counted since this director took over.
   };
   struct Sighting {
@@ -26,7 +27,8 @@ class Monitor {
 
   // Takes an edge's totals, and counts what they have gained.
   void count(const NodeName& edge, const Indicators& totals);
-  void record_moment(Duration clock, const std::vector<const LoadReport*>& reports);
+  void record_moment(Duration clock, const std::vector<const LoadReport*>& reports,
+                     std::size_t unheard_edges);
   const std::deque<Moment>& moments() const { return moments_; }
   // A sentence for each thing that has run out in the last minute.
   std::vector<std::string> shortages() const;

@@ -44,6 +44,43 @@ TEST_F(ClusterHealth, AFrozenOrDeadEdgeIsTroubleUntilItReturnsOrIsDrained) {
   EXPECT_THAT(after(0s, "troubles"), IsEmpty());
 }
 
+TEST_F(ClusterHealth, AChangeOfConditionShowsAtOnce) {
+  for (int step = 0; step < 10; ++step) {
+    plane.node("s0").condition.obstacle = "starting";
+    EXPECT_THAT(after(1s + 53ms, "troubles"), ElementsAre("Not ready (starting): s0."));
+    plane.node("s0").condition.obstacle = "";
+    plane.member("s0").poll(plane.world.host("s0").now());
+    EXPECT_THAT(after(20ms, "troubles"), IsEmpty()) << step;
+  }
+}
+
+TEST_F(ClusterHealth, TheHistoryKeepsWhenAnEdgeWasUnheard) {
+  plane.world.host("e0").freeze();
+  plane.world.run_for(12s);
+  plane.world.host("e0").wake();
+  EXPECT_THAT(after(5s, "unheard_edges"), IsEmpty());
+  const nlohmann::json history = plane.get("history");
+  EXPECT_EQ(history.at(history.size() - 8).at("unheard_edges"), 1);
+  EXPECT_EQ(history.back().at("unheard_edges"), 0);
+}
+
+TEST_F(ClusterHealth, ViewersWhoAskedTwoFrozenEdgesAreNotCountedTwiceWhenBothWake) {
+  for (int step = 0; step < 20; ++step) {
+    plane.node("e0").used = 70;
+    plane.world.run_for(5s + 53ms);
+    for (const char* edge : {"e0", "e1"}) plane.world.host(edge).freeze();
+    plane.world.run_for(1500ms + step % 4 * 1s);
+    plane.node("e1").used = 70;
+    for (const char* edge : {"e0", "e1"}) plane.world.host(edge).wake();
+    plane.world.run_for(800ms);
+    plane.node("e1").used = 0;
+  }
+  plane.world.run_for(5s);
+  const nlohmann::json history = plane.get("history");
+  for (const auto& moment : history) ASSERT_LE(moment.at("viewers"), 70);
+  EXPECT_EQ(history.back().at("viewers"), 70);
+}
+
 TEST_F(ClusterHealth, WhatRanOutIsTroubleForAMinute) {
   plane.node("e0").indicators.refused_slots = 3;
   plane.node("e1").indicators.refused_slots = 4;
