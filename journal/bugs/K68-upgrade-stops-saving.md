@@ -1,0 +1,13 @@
+# The upgrade from 0.4.0 stops saving
+
+**State:** open
+**Cost:** none
+
+`tests/audit/upgrade.py` found it. Under 300 viewers, saving stopped for 8 s, which counted about 700 violations of promise 4. No acknowledged position was lost.
+
+**Cause.** 0.5.0 turned a position into a list of places, and changed the store's protocol with it. Replicas answer no edge of 0.4.0, so its viewers save again only once they are on an upgraded edge.
+
+**No fix was tried.** 0.4.0 cannot be changed. Replicas would have to speak its protocol too, and form quorums with its replicas, which cannot hold a list. That is a second store, kept only for old programs.
+Upgrades from 0.5.0 go one node at a time.
+
+**Test.** None in CI, as the audit needs a build of 0.4.0.
