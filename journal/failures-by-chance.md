@@ -87,3 +87,11 @@ The judge took the seek's wait for a stall, although the record shows 76 frames 
 17 more ran at f8ce9f7a with seed 40417, on three cores each, and 16 were kept: `overload`, `rewinds`, `overload-faults`, `reserve`, `shedding`, `restore`, `erasure`, `damaged-replica`, `shards`, `stranded`,
 `just-stranded`, `link-cuts`, `drains`, `damaged-lecture`, `capacity` and `full-edges`. In `resume`, nine players with expired tokens recovered at once, presumably over standbys from before the expiry.
 Its tokens now expire before any standby is dialled, and it was then kept. So was `quorum`, [once mended](jammed-links.md#victims-who-went-back-alone). `burst` has not run.
+
+## Sound in step
+
+"a browser with no AudioDecoder plays the sound, in step" failed once in CI. Five copies on four cores failed three times in ten, with the sound 115 to 207 ms early.
+The first guess was the fallback decoder. But in the bad seconds the picture was 160 to 560 ms behind the playhead, and in the good ones 40 ms: the browser was waiting for a processor.
+
+All 28 files of browser tests started at once on 32 cores, beside the bucket's tests, and this is the second test of its file. The files that listen now have cores of their own, at least two each,
+and fewer of the others run at once. No limit changed.

@@ -33,6 +33,8 @@ import { FRAMED, Visibility } from "./ui/visibility.js";
 import { WORDS } from "./words/words.js";
 
 const LOAD_RETRY_MS = 1000;
+// Each edge takes up to 2 s to see that a lecture was added, released or given to a course.
+const LOOKS_AT_A_REFUSED_LECTURE = 3;
 const STALL_WORTH_A_WORD_MS = 8000;
 const STALL_WORTH_A_PROBE_MS = 2000;
 const PROBE_FROM_HLS_MS = 10_000;
@@ -337,7 +339,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const api = new Api(server, this);
     this.api = api;
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
-    while (!signal.aborted) {
+    for (let refusals = 0; !signal.aborted;) {
       const { token } = api;
       try {
         // Until then, looking costs the store nothing.
@@ -345,6 +347,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         const session = await Session.open(api, this.sessionOptions());
         const decodable = await canDecode(session.lecture);
         if (signal.aborted) return session.close();
+        this.loadRefused = false;
         // The page may have set it while the lecture was loading.
         const frame = this.claimStart();
         if (frame !== undefined) session.startAt(frame);
@@ -356,6 +359,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         return void this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
       } catch (error) {
         if (signal.aborted) return;
+        this.loadRefused = false;
         const final = messageForFinalError(error);
         this.controls.notice.show(final ?? messageForOutage(error));
         if (error instanceof HttpError && error.opensIn !== undefined) {
@@ -366,8 +370,11 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         this.release = undefined;
         this.controls.render();
         // The page's `refreshToken` may do better next time.
-        const renewable = error instanceof HttpError && error.status === 401 && this.refreshToken;
-        if (final !== undefined && !renewable && token === api.token) return this.refuseLoad(final);
+        const ofToken = error instanceof HttpError && error.status === 401;
+        if (final !== undefined && !(ofToken && this.refreshToken) && token === api.token) {
+          this.refuseLoad(final);
+          if (ofToken || ++refusals === LOOKS_AT_A_REFUSED_LECTURE) return;
+        }
         await delay(backoff.afterFailure(LOAD_RETRY_MS) - performance.now());
       }
     }

@@ -8,6 +8,7 @@ import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
+import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
@@ -117,17 +118,26 @@ export class Cluster {
     return Number(id);
   }
 
-  /** Edges find a new lecture a moment after it is stored. `limits` are options of a token. */
+  /** Each edge finds a lecture or a change at a moment of its own. `limits` are options of a token. */
   async awaitLecture(id: string, ...limits: string[]): Promise<void> {
     const headers = { Authorization: `Bearer ${await this.convoy("token", "ingest", ...limits)}` };
-    const get = this.origin.startsWith("https") ? https.get : http.get;
-    // The cluster's certificate is self-signed.
-    const options = { headers, rejectUnauthorized: false };
-    for (let tries = 0; ; await sleep(100)) {
-      assert(++tries < 600, `no edge knows lecture ${id}`);
-      const request = get(`${this.origin}${this.prefix}/v1/lectures/${id}`, options);
-      const [response] = (await once(request, "response")) as [http.IncomingMessage];
-      if (![404, limits.length > 0 && 403].includes(response.resume().statusCode!)) return;
+    const { protocol, host } = new URL(this.origin);
+    const ask = async (edge: string, path: string): Promise<http.IncomingMessage> => {
+      // The cluster's certificate is self-signed.
+      const options = { headers, rejectUnauthorized: false };
+      const { get } = protocol === "https:" ? https : http;
+      const request = get(`${protocol}//${edge}/v1/${path}`, options);
+      return (await once(request, "response"))[0] as http.IncomingMessage;
+    };
+    const map = (await json(await ask(host + this.prefix, "map"))) as {
+      edges: { address: string }[];
+    };
+    const unknown = [404, limits.length > 0 && 403];
+    for (const { address } of map.edges) {
+      for (let tries = 0; ; await sleep(100)) {
+        if (!unknown.includes((await ask(address, `lectures/${id}`)).resume().statusCode!)) break;
+        assert(++tries < 600, `${address} does not know lecture ${id}`);
+      }
     }
   }
 

@@ -108,6 +108,16 @@ test("captions that failed to load are asked for again, and run in their own dir
   await viewer.page.getByText("couldn’t be loaded").waitFor({ state: "detached" });
 });
 
+test("a lecture opens although an edge had not yet heard that it may", async (t) => {
+  for (const status of [403, 404]) {
+    const script = `const real = fetch;
+      let stale = 1;
+      window.fetch = async (url, init) =>
+        url.includes("/start") && stale-- > 0 ? new Response("", { status: ${status} }) : real(url, init);`;
+    await (await embed(t, { script })).play();
+  }
+});
+
 test("a `refreshToken` that fails at first is called again", async (t) => {
   const viewer = await embed(t, {}, `token="stale"`);
   await viewer.page.evaluate(

@@ -47,6 +47,7 @@ async function press(frame: Frame, name: string, outcome?: string): Promise<void
 async function addLecture(title: string, course: string, seconds = 4): Promise<number> {
   const id = await cluster.ingest(title, seconds, "-c:a aac");
   await cluster.convoy("lectures", "edit", `${id}`, "--course", course);
+  await cluster.awaitLecture(`${id}`, "--course", course);
   return id;
 }
 
