@@ -13,6 +13,7 @@ These were considered, and not built:
 | An account for each connection | A student has 16, and can dial new ones |
 | One account for everything | A victim who had just been scrubbing would wait to recover |
 | Exempt whoever shows a pass | Everybody who plays has one |
-| Let a student pass the share while the link is idle | The room takes bytes that nobody booked for another program's, so it would shrink for newcomers |
+
+**Later.** A sixteenth [refused a lone student](bugs/lone-student-refused-on-idle-edge.md), so an idle link now lends more.
 
 **What is left.** Several accounts together can still fill the debt.

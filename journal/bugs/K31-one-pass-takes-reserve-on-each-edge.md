@@ -1,8 +1,8 @@
 # One pass takes a stream from the reserve on each edge
 
-**State:** open
+**State:** fixed while a director is in reach. Open without one
 
-**Cost:** none
+**Cost:** While the reserve is in use, each edge hears up to 128 claims a second, of 28 bytes, from every edge
 
 Shown again by an independent tester (a model). In a full cluster, a student who was playing sent `recover` with her pass to two more edges, and both served her.
 
@@ -12,7 +12,12 @@ A student can collect a pass for each of 16 connections, so the true bound is 16
 **Considered, and not built.** An edge could give one student at most two streams from its reserve. That lowers the bound, but leaves the case above as it is, which takes one on each edge.
 And the third screen of an honest account would be left with nothing after one ordinary crash in a full cluster, [which is itself a bug](tabs-started-together-share-one-pass.md).
 
-**Left to try.** Admit first and count afterwards. Edges would tell the director which passes from elsewhere they are feeding. A pass that is still fed twice after a recovery's time would keep only its latest request.
-No victim would wait for that, and a copy would last a few seconds. It needs new messages between edges and the director.
+**Fix.** Admit first and count afterwards. While its reserve or its servers' is in use, an edge *claims* each pass that it has honoured and has fed for a second. The director only passes claims on to all edges, and keeps nothing.
+An edge that feeds the same pass gives it up, or claims it back if its own request is the better: the later one, or of two equal ones the first admitted. No victim waits for any of that.
 
-**Test.** `KnownBug.APassIsOwedAStreamOnEveryEdge` is expected to fail.
+An edge claims only for a viewer whose TCP still answers, as a player may have hung up unheard and gone back to its first edge.
+A pass that has lost three times on an edge, each within a minute of the last, is a newcomer's there. One loss proves nothing: an edge that its viewer cannot reach loses the pass too.
+
+**What is left.** A copy lasts about two seconds, three times a minute. With no director it lasts until one returns. A copy that takes no frames still holds a place on each edge.
+
+**Test.** Three tests of `ACopiedPass` fail without the fix, and the fourth guards against it. The tester's script passes. `KnownBug.WithNoDirectorAPassIsOwedAStreamOnEveryEdge` is expected to fail.

@@ -1,9 +1,9 @@
 # Draining an edge under a class on slides breaks the rate for good
 
-**State:** open
-**Cost:** none
+**State:** fixed, but for the window that holds the move
+**Cost:** A stream that is moved merges with no other for 10 s
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger** 42 students start a lecture of detailed slides (key frames of 140 kB) together. Two edges of 100 Mbit/s, truly stated, share them. `convoy drain edge-2`.
 
@@ -17,4 +17,10 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary** A rolling restart during a premiere. A kill gave 20. Unlike K57, playing viewers suffer.
 
-**Test.** `tests/open_bugs/core/drain-stacks-key-frames`, which is expected to fail.
+**Fix.** For 10 s after a handover or a recovery, `KeyFrameSpacer` looks for key frames that queue for longer than the covered delay. It moves the first streams of that queue forward and the last ones back, by 132 ms at most.
+Drifting apart would take over 10 s, and moving only the newcomers would delay them as much as the queue did.
+The first draft looked all the time, and moved streams that had spent their margin on drifting: `AClassSwitchesUpOnlyAsFarAsItsKeyFramesFit` failed. The second gave the first streams small messages, and with those another drift, so the halves met again.
+
+**What is left.** The last few in a queue can lose the rate in the one window that holds the move. The tester's script now passes with 1 violation, where it had 41 to 48. Three full classes at one moment are not parted wholly.
+
+**Test.** `KeyFrames.OfAClassThatIsHandedOverInStepWithAnother…`.

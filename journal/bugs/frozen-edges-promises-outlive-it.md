@@ -1,9 +1,9 @@
 # A frozen edge's promised slots stay taken for up to 13 s
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** A link stays awake while its edge's promises take over 1/32 of that server
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger** Viewers who play from their buffers hold promises for half of the slots. Their edge freezes, and they move to another.
 
@@ -17,4 +17,7 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary** One freeze or cut. It needs an edge with many promises and few streams, as after a class rewinds.
 
-**Test.** `tests/open_bugs/core/frozen-edges-promises-outlive-it`, which is expected to fail.
+**Fix.** Such a link no longer sleeps. Smaller promises may still outlive their edge by 13 s, but they refuse nobody unless the server is within 1/32 of full.
+Waking every link with any promise would have woken nearly all of them, all evening.
+
+**Test.** `SleepingLinks.AFrozenEdgesPromisesAreKeptOnlyForARecoverysTime`. The tester's script passes.

@@ -1,9 +1,9 @@
 # One large frame in a lecture makes an idle edge refuse every start
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** Classes at different places in a lecture, which meet outsized key frames at one moment, are not foreseen
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger** Plain slides show one photograph for 2 s. 122 students watch them on two edges of 50 Mbit/s. One edge is drained.
 
@@ -17,4 +17,7 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary** Plain use: without any fault, a class at double speed also met refusals.
 
-**Test.** `tests/open_bugs/core/one-large-frame-closes-idle-edge`, which is expected to fail.
+**Fix.** The debt charges a key frame no more than its viewer is booked for in a key interval, so what is booked always pays it off.
+The rest of the largest frame counts only among copies of one and the same key frame, which still limits a class that is in step. It is never added to what is owed.
+
+**Test.** `KeyFrames.ThatAreFarSmallerThanTheLecturesLargestCloseNoEdge`. The tester's script passes.

@@ -1,6 +1,6 @@
 # A pass is good for any viewing of that student and lecture
 
-**State:** fixed on one edge. Open across edges
+**State:** fixed on one edge. [Across edges](K31-one-pass-takes-reserve-on-each-edge.md) it was mended later
 
 **Cost:** A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone
 
@@ -15,4 +15,4 @@ Letting the last to arrive win would have been simpler. But a withdrawn dial tha
 A count in the store or the director would make victims depend on a quorum or on that node, which they must not. A count on each stream server would bound it by servers instead of edges, which is no better. Neither was built.
 Honouring a pass elsewhere only once its edge has left the map was tried in the simulator. Victims ask before the map changes, and with no director it never does. Five scenarios of a full cluster failed, and 13 of 20 shortage seeds.
 
-**Test.** The four tests of `ShowingAPassAgain` fail without the fix. The first draft took the pass from a connection that was being fed, which then earned a new one: `ToLoseItEarnsNoSecondOne` shows that. `KnownBug.APassIsOwedAStreamOnEveryEdge` is expected to fail.
+**Test.** The four tests of `ShowingAPassAgain` fail without the fix. The first draft took the pass from a connection that was being fed, which then earned a new one: `ToLoseItEarnsNoSecondOne` shows that.

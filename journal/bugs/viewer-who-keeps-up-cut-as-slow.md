@@ -1,9 +1,9 @@
 # A viewer who keeps up is detached as `slow_reader`
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger** Students watch detailed slides at double speed (2 Mbit/s), each on a link of 5 Mbit/s with a queue of 50 ms. Nothing fails.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary** Plain use, with default ingest settings.
 
-**Test.** `tests/open_bugs/core/viewer-who-keeps-up-cut-as-slow`, which is expected to fail.
+**Fix.** A connection that has shown a backlog is looked at in every round, and the count ends as soon as the backlog does.
+
+**Test.** `KeyFrames.ThatAViewersLinkCarriesInTimeMakeNoSlowReader`: without the fix, 10 of 20 are detached. The tester's script passes.

@@ -309,6 +309,20 @@ TEST(KnownBug, ALoneEdgeWhoseLinkCollapsesAcknowledgesSavesLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
+// Its players dial anew before a connection can show that its backlog grows.
+TEST(Shortage, ALoneEdgeWhoseLinkCollapsesShedsUntilTheRestFit) {
+  for (const std::uint32_t seed : {1, 2, 3}) {
+    Crowded crowded(kEdgeLink, 1, 3, seed);
+    crowded.leave(crowded.busiest(NodeRole::kEdge), 0.15);
+    crowded.simulation.run_until(kEvent + 15s);
+    const std::uint64_t dialled = total(crowded.cluster, &EdgeStats::recovered);
+    crowded.simulation.run_until(kEnd - 1s);
+    EXPECT_LE(crowded.playing(), 0.15 * kNodeHolds) << seed;
+    EXPECT_GT(crowded.playing(), 0) << seed;
+    EXPECT_LE(total(crowded.cluster, &EdgeStats::recovered), dialled + 5) << seed;
+  }
+}
+
 // As with TCP, one edge's flow bears the whole of the server's backlog.
 TEST(Shortage, AWayThatARushOverfillsIsShedAlone) {
   Simulation simulation(kSeed, {.edges = 2,

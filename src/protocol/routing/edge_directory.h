@@ -6,6 +6,7 @@
 
 #include "base/core/time.h"
 #include "base/core/types.h"
+#include "protocol/routing/pass_claim.h"
 #include "protocol/routing/reserve.h"
 #include "protocol/routing/route_key.h"
 #include "protocol/wire/viewer_messages.h"
@@ -64,6 +65,10 @@ class EdgeDirectory {
   virtual wire::EdgeHealth health_of(Time /*now*/, const Address& /*edge*/) const { return {}; }
   // This edge hears no stream server, so for a while it must not call itself sound.
   virtual void note_cut_off(Time /*now*/) const {}
+  // Has every edge told. False if that cannot be done just now.
+  virtual bool claim(const PassClaim& /*claim*/) const { return false; }
+  // Those heard since the last call. None are kept for an edge that has stopped asking.
+  virtual std::vector<PassClaim> take_claims(Time /*now*/) const { return {}; }
   // Before the first map, a route to this edge alone.
   virtual wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const = 0;
   // The edge where a stream at `position` belongs, if that is another and has room for it.

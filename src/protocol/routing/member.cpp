@@ -364,6 +364,7 @@ void Member::send(control::ToDirector& message) {
   message.set_severed(witnesses_.unheard());
   message.set_leaving(leaving_);
   editions_.add_to(message);
+  claims_.add_to(message);
   message.set_order_version(order_version_);
   if (message.has_report() && config_.condition != nullptr) {
     control::Condition& condition = *message.mutable_condition();
@@ -416,6 +417,7 @@ bool Member::follow(Time now, const control::ToMember& message) {
     control::ToDirector answer;
     send(answer);
   }
+  claims_.hear(now, message);
   if (message.want_map()) {
     control::ToDirector answer;
     *answer.mutable_map() = control::encode(router_.map());

@@ -6,6 +6,7 @@
 
 #include "base/core/network.h"
 #include "base/core/random.h"
+#include "protocol/routing/claim_exchange.h"
 #include "protocol/routing/condition.h"
 #include "protocol/routing/edge_directory.h"
 #include "protocol/routing/edition_exchange.h"
@@ -87,6 +88,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
     return witnesses_.health_of(now, edge);
   }
   void note_cut_off(Time now) const override { witnesses_.note_trouble(now); }
+  bool claim(const PassClaim& claim) const override { return joined_ && claims_.add(claim); }
+  std::vector<PassClaim> take_claims(Time now) const override { return claims_.take(now); }
   wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const override;
   std::optional<Address> better_edge(Time now, const RouteKey& group, Frame lecture_frames,
                                      double position) const override;
@@ -159,6 +162,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   MemberConfig config_;
   LoadSource source_;
   EditionExchange editions_;
+  mutable ClaimExchange claims_;
   EditionInquiry inquiry_{network_};
   Time inquiry_ends_{};
   Questions questions_{*this};

@@ -86,6 +86,11 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
   roster_.note_severed(peer.name, message.severed());
   peer.learned = message.learned();
   if (message.has_editions()) editions_.take(control::decode(message.editions()));
+  if (!message.claims().empty()) {
+    control::ToMember claims;
+    *claims.mutable_claims() = message.claims();
+    claims.AppendToString(&claims_);
+  }
   if (message.has_map() && !taken_over_ && message.map().version() > router_.map().version) {
     auto map = control::decode(message.map());
     if (!map) return false;
@@ -213,6 +218,15 @@ void Leader::send_editions(const Bytes& bytes) {
   }
 }
 
+void Leader::pass_claims_on() {
+  if (claims_.empty()) return;
+  const Bytes bytes = make_bytes(std::exchange(claims_, {}));
+  for (const auto& [link, peer] : peers_) {
+    if (peer.welcomed && peer.role == NodeRole::kEdge)
+      network_.send(link, Encoding::kBinary, bytes);
+  }
+}
+
 bool Leader::has_learned(const Roster::Entry& node, std::uint64_t receipt) const {
   const auto peer = peers_.find(node.link);
   return peer != peers_.end() && editions_.covers(peer->second.learned, receipt);
@@ -237,6 +251,7 @@ void Leader::tick(Time now) {
   if (!taken_over_) return;
 
   editions_.settle();
+  pass_claims_on();
   for (const LinkId link : roster_.expire(now)) {
     network_.close(link);
     peers_.erase(link);

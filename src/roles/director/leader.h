@@ -68,6 +68,7 @@ class Leader : public LinkHandler {
   void publish(const MapDelta& delta);
   void answer_inquiry(Time now, LinkId link);
   void send_editions(const Bytes& bytes);
+  void pass_claims_on();
   void drop(Time now, LinkId link);
 
   Network& network_;
@@ -83,7 +84,8 @@ class Leader : public LinkHandler {
   EditionRelay editions_;
   std::map<LinkId, Peer> peers_;
   std::map<NodeName, LoadReport> edge_reports_;
-  Bytes encoded_map_;  // Null when out of date.
+  std::string claims_;  // For the edges, at the next tick. Messages that are joined read as one.
+  Bytes encoded_map_;   // Null when out of date.
   std::uint64_t newest_map_asked_for_ = 0;
   Time takeover_;
   Time next_round_{};

@@ -101,11 +101,31 @@ double Admission::spare_bytes_per_second() const {
   return share > 0 ? 0.5 / share : std::numeric_limits<double>::infinity();
 }
 
+double Admission::newcomer_level() const {
+  return std::min(directory_.newcomer_level(), zone_reserve_.newcomer_level());
+}
+
+bool Admission::reserve_in_use() const {
+  return load_of(booked(), Demand::kNew).share() > newcomer_level() ||
+         (ceiling_ > 0 && places_taken_ > ceiling_) ||
+         !table_.sources().links().has_room(1000, Demand::kNew);
+}
+
+// The room sets borrowed bytes aside like another program's. A loan shrinks as newcomers come, and
+// being half of what they leave, it never keeps one out.
+double Admission::bytes_to_lend() const {
+  const double each = room_.load({.bytes = 1}, Demand::kNew).link;
+  if (each <= 0 || room_.congested(looked_)) return 0;
+  return std::max(newcomer_level() - load_of(booked(), Demand::kNew).link, 0.0) / each / 2;
+}
+
 Shortage Admission::take_place(Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   // A connection for saving alone costs next to nothing.
   if (!request.needs_place()) return Shortage::kNone;
   const Shortage short_of = bursts_fit(viewer) ? book(viewer) : Shortage::kLink;
+  if (request.intent == Intent::kHandover || request.origin == Origin::kFailure)
+    spacer_.on_arrival(request.arrived);
   // A recovery is admitted before it has a slot, and is never confirmed.
   if (short_of == Shortage::kNone && request.intent == Intent::kRecovery) charge_burst(viewer);
   return short_of;
@@ -160,7 +180,7 @@ Shortage Admission::book(Viewer& viewer) {
   Room::Load load = load_of(booked() + copy + stream + place.work_ * -1, request.demand);
   const Shortage tightest = load.tightest();
   double level = owed ? 1 : directory_.newcomer_level();
-  if (!owed && grows(viewer)) level = std::min(level, zone_reserve_.newcomer_level());
+  if (!owed && grows(viewer)) level = newcomer_level();
   if (!grows(viewer)) {
     // A paused viewer's place was kept for this. A seek costs the link only its lead-in, so it
     // takes nothing from the reserve while the link is the fuller.
@@ -204,7 +224,7 @@ bool Admission::look(Time now) {
   looked_ = now;
   zone_reserve_.follow(directory_.zone_level());
   table_.debt().pay_until(now);
-  shares_.pay_until(now);
+  shares_.pay_until(now, bytes_to_lend());
   if (now - reviewed_ >= Room::kReadEvery) review_streams(now);
   const std::uint64_t sent = stats_.frames_sent - std::exchange(frames_sent_, stats_.frames_sent);
   const std::uint64_t late = stats_.late_frames - std::exchange(late_frames_, stats_.late_frames);
@@ -258,6 +278,7 @@ void Admission::review_streams(Time now) {
         stream.members(), [](const Viewer* viewer) { return viewer->listening.hears(); }));
     carried_.spared_processor += (copy + steered).processor * std::max(listeners - 1, 0.0);
   }
+  spacer_.review(now);
   for (const StreamId id : classes) review_class(now, *table_.find(id));
   carried_.flowing = sending + receiving + steering;
   if (!table_.streams().empty()) each_stream_ = receiving * (1.0 / table_.streams().size());

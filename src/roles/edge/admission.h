@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roles/edge/edge.h"
+#include "roles/edge/key_frame_spacer.h"
 #include "roles/edge/stream_table.h"
 #include "roles/room/burst_shares.h"
 #include "roles/room/room.h"
@@ -31,6 +32,8 @@ class Admission {
   // messages, standbys and routine moves.
   bool pressed() const { return looked_ < pressed_until_; }
   std::size_t places_taken() const { return places_taken_; }
+  // This edge's, or its stream servers'.
+  bool reserve_in_use() const;
   void describe(EdgeStats& stats) const;
   const Room& room() const { return room_; }
   // If it sent these copies of its streams, in full batches.
@@ -42,6 +45,9 @@ class Admission {
   Work streams() const { return each_stream_ * static_cast<double>(table_.streams().size()); }
   Work booked() const;
   Room::Load load_of(const Work& work, Demand demand) const;
+  double newcomer_level() const;
+  // In each second, for students' own bursts.
+  double bytes_to_lend() const;
   Shortage book(Viewer& viewer);
   // Its lead-in and its key frames.
   bool bursts_fit(const Viewer& viewer) const;
@@ -57,6 +63,7 @@ class Admission {
   const EdgeStats& stats_;
   Room room_;
   BurstShares shares_;
+  KeyFrameSpacer spacer_{table_};
   ZoneReserve zone_reserve_;
   std::size_t places_taken_ = 0;
   std::size_t places_in_jam_ = SIZE_MAX;  // The fewest since the link jammed.

@@ -156,35 +156,44 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   if (const auto denial = check_at_door(now, viewer, play)) return refuse(now, viewer, *denial);
   judge(now, viewer);
   const Shedding::Fate fate = shedding_.fate_of(now, viewer);
-  if (fate == Shedding::Fate::kGoes) {
-    // The word that it was let go is stuck behind the frames on its old connection.
-    const std::optional<wire::Save> save = viewer.request->play.save;
-    admit(now, viewer, {});
-    if (save) handle(now, viewer, *save);
-    return shedding_.let_go(now, viewer);
-  }
+  if (fate == Shedding::Fate::kGoes) return let_go_again(now, viewer);
   if (fate == Shedding::Fate::kWaits)
     return refuse(now, viewer, RefusalReason::kEdgeFull, shedding_.short_of());
   if (fate == Shedding::Fate::kStays) shedding_.keep(now, viewer);
   if (const Shortage short_of = admission_.take_place(viewer); short_of != Shortage::kNone) {
+    if (shedding_.owes_word(now, viewer)) return let_go_again(now, viewer);
     return refuse(now, viewer, RefusalReason::kEdgeFull, short_of);
   }
   if (play.frame) return serve(now, viewer);
   saving_.read_saved_position(now, viewer);
 }
 
-// A pass is owed one place and one stream, so the connection that had them gives them up.
+// The word that it was let go is stuck behind the frames on its old connection, or it had none.
+void Connections::let_go_again(Time now, Viewer& viewer) {
+  const std::optional<wire::Save> save = viewer.request->play.save;
+  admit(now, viewer, {});
+  if (save) handle(now, viewer, *save);
+  shedding_.let_go(now, viewer);
+}
+
+// A pass is owed one place and one stream, so the connection that had them hands them on.
 void Connections::judge(Time now, Viewer& viewer) {
   const std::vector<Viewer*>& connections = connections_by_student_.at(viewer.grant.student);
   Viewer::Request& request = *viewer.request;
   request.demand = entitlements_.judge(now, viewer, connections);
+  if (claims_.is_copy(viewer)) request.demand = Demand::kNew;
   if (request.demand != Demand::kOwed || !request.needs_place()) return;
   for (Viewer* other : connections) {
     if (!Entitlements::is_rival(*other, viewer)) continue;
-    plays_.withdraw_request(*other);
-    if (other->fed()) plays_.detach(now, *other, wire::DetachReason::kSlowReader, {});
-    admission_.free_place(*other);
+    if (!viewer.place.held()) Admission::move_place(*other, viewer);
+    give_up_pass(now, *other);
   }
+}
+
+void Connections::give_up_pass(Time now, Viewer& viewer) {
+  plays_.withdraw_request(viewer);
+  if (viewer.fed()) plays_.detach(now, viewer, wire::DetachReason::kSlowReader, {});
+  admission_.free_place(viewer);
 }
 
 std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const wire::Play& play) {
@@ -266,6 +275,7 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
     stats_.first_frames.add(now - request.arrived + due_in);
   }
   viewer.path.begin_run(play);
+  claims_.on_admitted(now + due_in, viewer, request);
   sender_.tell(now, viewer,
                wire::Admitted{.request = play.request,
                               .frame = *play.frame,

@@ -5,6 +5,7 @@
 
 #include "roles/edge/edge.h"
 #include "roles/edge/handovers.h"
+#include "roles/edge/pass_claims.h"
 #include "roles/edge/recovery.h"
 #include "roles/edge/route_notices.h"
 #include "roles/edge/saving.h"
@@ -68,6 +69,8 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   std::optional<Denial> check_at_door(Time now, Viewer& viewer, const wire::Play& play);
   bool end_if_withdrawn(Time now, SharedStream& stream);
   void judge(Time now, Viewer& viewer);
+  void give_up_pass(Time now, Viewer& viewer);
+  void let_go_again(Time now, Viewer& viewer);
   void stop_waiting(Viewer& viewer);
   void expel(Time now, Viewer& viewer, const wire::Error& error);
 
@@ -93,6 +96,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   StreamTable table_;
   Plays plays_;
   Entitlements entitlements_;
+  PassClaims claims_{network_, directory_};
   Recovery recovery_;
   Handovers handovers_;
   RouteNotices routes_;

@@ -19,6 +19,10 @@ constexpr std::size_t kNoticeableBacklogBytes = 8 << 10;
 constexpr int kSecondsOfBacklog = 4;
 constexpr std::ptrdiff_t kViewersForeseen = 8;
 
+bool has_backlog(const Network& network, const Viewer& viewer) {
+  return network.backlog_bytes(viewer.link) > kNoticeableBacklogBytes;
+}
+
 bool needs_beat(Time now, const Viewer& viewer) {
   if (!viewer.fed() && !viewer.request && !viewer.rider)
     return now - viewer.last_sent >= kBeatWhenIdle;
@@ -124,16 +128,21 @@ void Connections::make_rounds(Time now) {
     directory_.note_cut_off(now);
     notice_deafness(now);
   }
+  claims_.begin_round(now, admission_.reserve_in_use());
   auto foreseen = std::next(index_.begin(), std::min(kViewersForeseen, std::ssize(index_)));
   for (const auto& [link, each] : index_) {
     if (foreseen != index_.end()) (foreseen++)->second->prefetch_for_round();
     Viewer& viewer = *each;
     if (cut_off && viewer.fed()) plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
+    if (viewer.fed() && !claims_.keeps_pass(now, viewer)) give_up_pass(now, viewer);
     if (viewer.fed()) ++stats_.fed_viewers;
     // Beats to thousands who wait for room would themselves take a share of it.
     if (needs_beat(now, viewer) && (viewer.writer || !viewer.conduct.waiting_)) {
       sender_.send(now, viewer, Encoding::kText, beat);
     }
+    // A check may meet another key frame each second, so the end of a backlog is not left to it.
+    if (viewer.conduct.seconds_backlogged_ > 0 && !has_backlog(network_, viewer))
+      viewer.conduct.seconds_backlogged_ = viewer.conduct.messages_backlogged_ = 0;
     // A tenth of the viewers each round, so that the slower checks come as no burst.
     if (viewer.round % kRoundsPerSecond == round_ % kRoundsPerSecond &&
         !check_connection(now, viewer)) {
@@ -168,11 +177,7 @@ void Connections::close_all(const std::vector<LinkId>& links) {
 
 bool Connections::check_connection(Time now, Viewer& viewer) {
   Viewer::Conduct& conduct = viewer.conduct;
-  if (network_.backlog_bytes(viewer.link) > kNoticeableBacklogBytes) {
-    ++conduct.seconds_backlogged_;
-  } else {
-    conduct.seconds_backlogged_ = conduct.messages_backlogged_ = 0;
-  }
+  if (has_backlog(network_, viewer)) ++conduct.seconds_backlogged_;
   if (!viewer.writer) return viewer.request || now < conduct.asks_by_;
   if (now - conduct.last_heard_ > kSilentViewer) return false;
   if (conduct.seconds_backlogged_ >= kSecondsOfBacklog && viewer.fed()) {
@@ -182,6 +187,7 @@ bool Connections::check_connection(Time now, Viewer& viewer) {
   if (viewer.fed() && viewer.path.wants_round_trip(now))
     viewer.path.note_round_trip(now, network_.path(viewer.link).value_or(PathState{}));
   admission_.watch(now, viewer);
+  shedding_.note_if_heard(now, viewer);
   entitlements_.renew(now, viewer, viewer.fed() && asks_for_standbys());
   // Those who were let go may be most of the connections, and one burst to all would overflow the
   // link.

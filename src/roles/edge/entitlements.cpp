@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/routing/hashing.h"
 #include "protocol/stream_link/link_rules.h"
 
 namespace convoy {
@@ -25,6 +26,11 @@ bool Entitlements::is_rival(const Viewer& other, const Viewer& viewer) {
   return &other != &viewer && other.place.held() && other.place.pass_ && viewer.place.pass_ &&
          other.group->lecture == viewer.group->lecture &&
          other.place.since() / 1ms == viewer.place.since() / 1ms;
+}
+
+std::uint64_t Entitlements::pass_id(const Viewer& viewer) {
+  return mix(mix(hash_name(viewer.grant.student), viewer.group->lecture),
+             viewer.place.since() / 1ms);
 }
 
 // A pass is known by its first time, so no two of a student's may have the same.

@@ -20,6 +20,8 @@ class Entitlements {
   Demand judge(Time now, Viewer& viewer, std::span<Viewer* const> connections) const;
   // Whether another connection of the student holds a place by the pass that this viewer has.
   static bool is_rival(const Viewer& other, const Viewer& viewer);
+  // The same on every edge, and through every renewal. Requires that the viewer has asked to play.
+  static std::uint64_t pass_id(const Viewer& viewer);
   // The pass for `admitted`, if the viewer is owed frames from now on.
   std::string on_admitted(Time now, Viewer& viewer, const Viewer::Request& request);
   // Once a second for each admitted viewer.

@@ -294,7 +294,9 @@ void ServerLinks::choose_lookout() {
 }
 
 bool ServerLinks::is_needed(const Server& server) const {
-  return !server.streams.empty() || scarce_ || server.link == lookout_;
+  // Only on a link that is awake does the server soon learn that these promises have ended.
+  const bool promises = is_news(server.promised_by_this_edge, 0, server.total_millislots);
+  return !server.streams.empty() || promises || scarce_ || server.link == lookout_;
 }
 
 Time ServerLinks::next_chore(const Server& server) const {

@@ -5,11 +5,16 @@
 #include <utility>
 
 #include "base/core/promises.h"
+#include "roles/edge/entitlements.h"
 
 namespace convoy {
 namespace {
 
 constexpr Duration kLookEvery = 25ms;
+
+bool is_owed_recovery(const Viewer::Request& request) {
+  return request.intent == Intent::kRecovery && request.demand == Demand::kOwed;
+}
 
 }  // namespace
 
@@ -31,6 +36,7 @@ Time Shedding::poll(Time now) {
     // Those who stay would leave the link little to catch up with. They play its backlog meanwhile.
     if (room.jammed()) table_.postpone_all(now, room.time_for_backlog());
   }
+  if (now >= passes_end_) have_heard_.clear();
   if (now >= next_shed_) shed(now);
   if (now >= next_sweep_ && admission_.room().links().share_silent_for(promise::kUnreachable) > 0) {
     next_sweep_ = now + promise::kVictimRetry;
@@ -103,6 +109,7 @@ void Shedding::shed(Time now) {
     oldest_let_go_ = oldest;
     if (now >= letting_go_until_) letting_go_until_ = now + 2 * promise::kRecovery;
     turns_until_ = now + latest_retry();
+    passes_end_ = now + Pass::kLifetime;
     for (Viewer* viewer : viewers) let_go(now, *viewer);
   }
 }
@@ -118,8 +125,7 @@ bool Shedding::send_elsewhere(Time now, Viewer& viewer) {
 }
 
 Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
-  const Viewer::Request& request = *asking.request;
-  if (request.intent != Intent::kRecovery || request.demand != Demand::kOwed) return Fate::kOpen;
+  if (!is_owed_recovery(*asking.request)) return Fate::kOpen;
   const bool letting_go = now < letting_go_until_;
   if (asking.place.since() < oldest_let_go_) return letting_go ? Fate::kStays : Fate::kOpen;
   // One who asks before the time that they were given has not heard it.
@@ -127,6 +133,18 @@ Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
   if (letting_go) return Fate::kGoes;
   // By now a new connection may as well be of one who has heard, and must not be let go twice.
   return now < turns_until_ ? Fate::kWaits : Fate::kOpen;
+}
+
+bool Shedding::owes_word(Time now, const Viewer& asking) const {
+  return now < passes_end_ && is_owed_recovery(*asking.request) && !asking.place.held() &&
+         asking.place.since() >= oldest_let_go_ && asking.told.retry_at_ == kNever &&
+         !directory_.others_have_room() && !have_heard_.contains(Entitlements::pass_id(asking));
+}
+
+void Shedding::note_if_heard(Time now, const Viewer& viewer) {
+  if (now >= passes_end_ || viewer.told.retry_at_ == kNever || viewer.place.held()) return;
+  const std::optional<PathState> path = network_.path(viewer.link);
+  if (path && path->undelivered_bytes == 0) have_heard_.insert(Entitlements::pass_id(viewer));
 }
 
 void Shedding::keep(Time now, Viewer& viewer) {
@@ -138,6 +156,7 @@ void Shedding::let_go(Time now, Viewer& viewer) {
   const Duration retry =
       random_between(random_, std::max(promise::kVictimRetry, soonest_retry_), latest_retry());
   viewer.told.retry_at_ = now + std::chrono::floor<std::chrono::milliseconds>(retry);
+  have_heard_.erase(Entitlements::pass_id(viewer));
   plays_.let_go(now, viewer, {.short_of = short_of_}, retry);
   admission_.free_place(viewer);
 }

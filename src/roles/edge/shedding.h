@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "roles/edge/admission.h"
 #include "roles/edge/handovers.h"
@@ -28,6 +29,10 @@ class Shedding {
   // On a link that overflows, players dial anew. That must not change who stays and who goes.
   enum class Fate : std::uint8_t { kOpen, kStays, kGoes, kWaits };
   Fate fate_of(Time now, const Viewer& asking) const;
+  // It would have been let go, and is not known to have heard so. A refusal would not tell it.
+  bool owes_word(Time now, const Viewer& asking) const;
+  // Once a second for each admitted viewer.
+  void note_if_heard(Time now, const Viewer& viewer);
   // Books a place whatever room there is. Newer viewers then go, until the rest fit again.
   void keep(Time now, Viewer& viewer);
   void let_go(Time now, Viewer& viewer);
@@ -60,6 +65,8 @@ class Shedding {
   Duration oldest_let_go_{};             // When the cluster had admitted them,
   Time letting_go_until_ = Time::min();  // and for how long that decides.
   Time turns_until_ = Time::min();       // The last of them asks again by then.
+  Time passes_end_ = Time::min();        // None of the passes that they had is good after this.
+  std::set<std::uint64_t> have_heard_;   // By their passes.
   Duration soonest_retry_{};
   Time began_ = kNever;  // The present shedding.
   Time next_shed_ = kNever;

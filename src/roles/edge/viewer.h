@@ -220,6 +220,15 @@ struct Viewer {
     wire::RequestId request_ = 0;
   };
 
+  // With what this connection would claim its pass.
+  class Claim {
+    friend class PassClaims;
+    wire::RequestId request_ = 0;
+    Duration admitted_{};
+    Time due_ = kNever;       // Until the other edges have been told.
+    bool contested_ = false;  // One of them feeds the pass too.
+  };
+
   class Conduct {
     friend class Connections;
     int seconds_backlogged_ = 0;
@@ -243,6 +252,7 @@ struct Viewer {
   Victim victim;
   Referral referral;
   Told told;
+  Claim claim;
   Conduct conduct;
   Place place;
 

@@ -26,10 +26,15 @@ void BurstShares::add(const StudentId& student, Purpose purpose, double bytes) {
   if (bytes > 0 && std::isfinite(link_.link_rate())) owed_[{student, purpose}] += bytes;
 }
 
-void BurstShares::pay_until(Time now) {
+void BurstShares::pay_until(Time now, double lent) {
   if (now <= now_) return;
-  const double paid = kShare * link_.link_rate() * to_seconds(now - std::exchange(now_, now));
-  for (auto& [account, bytes] : owed_) bytes -= paid;
+  const double seconds = to_seconds(now - std::exchange(now_, now));
+  const auto borrows = [](const auto& account) { return account.first.second == Purpose::kChoice; };
+  const auto borrowers = static_cast<double>(std::ranges::count_if(owed_, borrows));
+  for (auto& account : owed_) {
+    const double borrowed = borrows(account) ? lent / borrowers : 0;
+    account.second -= (kShare * link_.link_rate() + borrowed) * seconds;
+  }
   std::erase_if(owed_, [](const auto& account) { return account.second <= 0; });
 }
 

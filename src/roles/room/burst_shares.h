@@ -9,7 +9,7 @@
 namespace convoy {
 
 // Bounds what one student's requests add to a link's debt, however many connections they come by.
-// Each student pays their own bursts off with a small share of the link.
+// Each student pays their own bursts off with a small share of the link, and with what it can lend.
 class BurstShares {
  public:
   // Each has its own account, so that a student's seeks never hold up their recovery.
@@ -19,7 +19,8 @@ class BurstShares {
 
   bool used_up(const StudentId& student, Purpose purpose) const;
   void add(const StudentId& student, Purpose purpose, double bytes);
-  void pay_until(Time now);
+  // `lent` is in bytes a second, for all students' choices together.
+  void pay_until(Time now, double lent);
 
  private:
   const LinkDebt& link_;

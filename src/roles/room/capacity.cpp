@@ -74,10 +74,16 @@ void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   share_.add(weight * lasting, elapsed);
   price_ = reading.list_price;
   if (work_.value() <= 0 || share_.value() <= 0) return;
-  const double mean_price = share_.value() / work_.value();
+  double mean_price = share_.value() / work_.value();
+  // Refusals keep away the work that would correct a price. So it never stays much above what the
+  // present work takes.
+  if (usable_ * mean_price * recent_work_ > recent_share_ && recent_share_ > 0)
+    mean_price = recent_share_ / recent_work_ / usable_;
   // The lesser of the two, as one reading may be a spike and a light load's price is no guide.
   peak_share_ =
       std::max(std::min(reading.share, mean_price * reading.done), peak_share_ * fading(elapsed));
+  peak_work_ = std::max(reading.done, peak_work_ * fading(elapsed));
+  peak_share_ = std::min(peak_share_, mean_price * peak_work_);
   // The list stands until the readings disprove it, either way.
   const double for_work = (peak_share_ - kIdleShare) / (kTellingShare - kIdleShare) * kTellingShare;
   price_ = std::min(mean_price, std::max(price_, mean_price * for_work / peak_share_));

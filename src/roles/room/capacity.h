@@ -63,6 +63,7 @@ class Capacity {
   double ceiling_ = std::numeric_limits<double>::infinity();
   Duration ceiling_lasts_{};
   bool confirmed_ = false;
+  double peak_work_ = 0;
   double peak_share_ = 0;
   double price_ = 0;
 };

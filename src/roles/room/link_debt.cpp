@@ -19,6 +19,12 @@ double Copies::key_frame_bytes() const {
   return bytes_on_link(lecture.largest_frame_bytes) * static_cast<double>(viewers);
 }
 
+double Copies::usual_key_frame_bytes() const {
+  const Work copy = work_of_sending(lecture, speed);
+  const double booked = copy.bytes / copy.frames * lecture.key_interval;
+  return std::min(key_frame_bytes(), booked * static_cast<double>(viewers));
+}
+
 double Copies::steady_bytes() const {
   const Work copy = work_of_sending(lecture, speed);
   const double key_frames = key_frame_bytes() * copy.frames / lecture.key_interval;
@@ -46,9 +52,14 @@ bool LinkDebt::counts(const Copies& copies) const {
   return std::isfinite(link_rate_) && copies.lecture.largest_frame_bytes > 0;
 }
 
-Time LinkDebt::due(const Copies& copies, int later) const {
+LinkDebt::KeyFrame LinkDebt::key_frame(const Copies& copies, int later) {
   const double interval = copies.lecture.key_interval;
-  const double frame = (std::ceil(copies.position / interval) + later) * interval;
+  return {copies.lecture.largest_frame_bytes,
+          std::llround((std::ceil(copies.position / interval) + later) * interval)};
+}
+
+Time LinkDebt::due(const Copies& copies, int later) const {
+  const auto frame = static_cast<double>(key_frame(copies, later).second);
   const Time exact =
       now_ + from_seconds((frame - copies.position) / nominal_frames_per_second(copies.speed));
   // Steps that no player notices bound the work of a question.
@@ -57,7 +68,18 @@ Time LinkDebt::due(const Copies& copies, int later) const {
 
 void LinkDebt::add_key_frames(const Copies& copies) {
   if (!counts(copies)) return;
-  for (const int later : {0, 1}) key_frames_[due(copies, later)] += copies.key_frame_bytes();
+  const double usual = copies.usual_key_frame_bytes();
+  const double excess = copies.key_frame_bytes() - usual;
+  for (const int later : {0, 1}) {
+    const Time when = due(copies, later);
+    key_frames_[when] += usual;
+    if (excess > 0) excess_[{key_frame(copies, later), when}] += excess;
+  }
+}
+
+void LinkDebt::forget_key_frames() {
+  key_frames_.clear();
+  excess_.clear();
 }
 
 bool LinkDebt::full() const { return time_for(owed_) > promise::kCoveredDelay; }
@@ -93,6 +115,10 @@ Duration LinkDebt::at_key_frames(const Copies& copies) const {
     paid += time_for(next->second);
     most = std::max(most, paid - next->first);
   }
+  const KeyFrame frame = key_frame(copies, 0);
+  const auto end = excess_.upper_bound({frame, own + promise::kCoveredDelay});
+  for (auto same = excess_.lower_bound({frame, own - promise::kCoveredDelay}); same != end; ++same)
+    most += time_for(same->second);
   return most;
 }
 

@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <map>
+#include <utility>
 
 #include "base/core/library.h"
 #include "base/core/time.h"
@@ -17,6 +18,8 @@ struct Copies {
 
   // By the lecture's largest frame. 0 for a lecture whose frames are all alike.
   double key_frame_bytes() const;
+  // As much of that as every key frame can be, if they take no more than they are booked for.
+  double usual_key_frame_bytes() const;
   // In each second, for all but their key frames.
   double steady_bytes() const;
 };
@@ -34,7 +37,7 @@ class LinkDebt {
   void add_steady(double bytes_per_second) { steady_rate_ += bytes_per_second; }
   // Their next two, until `forget_key_frames`.
   void add_key_frames(const Copies& copies);
-  void forget_key_frames() { key_frames_.clear(); }
+  void forget_key_frames();
 
   // The most that it will be while their next key frames add to it.
   Duration at_key_frames(const Copies& copies) const;
@@ -48,19 +51,26 @@ class LinkDebt {
   // Their next key frames would neither wait for others nor hold them up.
   bool has_gap_for(const Copies& copies) const;
   Duration time_for(double bytes) const { return from_seconds(bytes / spare_rate()); }
-
- private:
-  double spare_rate() const;
+  // Whether their key frames add to it at all.
   bool counts(const Copies& copies) const;
   // Of the next key frame, or of the one so many after it.
   Time due(const Copies& copies, int later) const;
+
+ private:
+  // A rendition, as far as its largest frame tells it from others, and a key frame's number.
+  using KeyFrame = std::pair<std::uint32_t, std::int64_t>;
+
+  static KeyFrame key_frame(const Copies& copies, int later);
+  double spare_rate() const;
 
   double link_rate_ = std::numeric_limits<double>::infinity();
   double steady_rate_ = 0;
   double booked_rate_ = 0;
   Time now_;
-  double owed_ = 0;  // Bytes, as of then.
-  std::map<Time, double> key_frames_;
+  double owed_ = 0;                    // Bytes, as of then.
+  std::map<Time, double> key_frames_;  // At their usual size.
+  // What each would add as its lecture's largest. Not all can be that, but all copies of one are.
+  std::map<std::pair<KeyFrame, Time>, double> excess_;
 };
 
 }  // namespace convoy

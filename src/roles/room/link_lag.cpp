@@ -38,9 +38,10 @@ void LinkLag::look(Time now, const PathState& path, Duration tolerance) {
     note_transit(now, std::max<Duration>(arrival - sent, 0s), tolerance);
     note_progress(now);
   }
-  const bool overdue = !marks_.empty() && now - marks_.front().sent > level_ + tolerance;
-  if (held || overdue || delayed(now) || path.packets_resent != last.packets_resent)
-    disturbed_ = now;
+  if (path.acknowledged_bytes > last.acknowledged_bytes && overdue(now) > promise::kCoveredDelay)
+    crawls_until_ = now + kEvidenceLasts;
+  const bool slow = !marks_.empty() && now - marks_.front().sent > level_ + tolerance;
+  if (held || slow || delayed(now) || path.packets_resent != last.packets_resent) disturbed_ = now;
 }
 
 void LinkLag::note_progress(Time now) {
@@ -54,6 +55,7 @@ void LinkLag::note_progress(Time now) {
 }
 
 void LinkLag::note_transit(Time now, Duration transit, Duration tolerance) {
+  transit_ = transit;
   // A backlog that grows more slowly than this takes little of a window's margin.
   if (!usual_ || now - levelled_ >= promise::kRateWindow) {
     rises_ = 0;

@@ -25,6 +25,12 @@ class LinkLag {
   bool falling_behind(Time now) const { return rises_ >= 2 && delayed(now); }
   // It has lost much, got through, and lost much again, which no one outage explains.
   bool lossy(Time now) const { return losses_ >= 2 && now - last_loss_ < kEvidenceLasts; }
+  // It is lossy, and its messages wait on the way: a queue that is full can grow no more.
+  bool overflowing(Time now, Duration tolerance) const {
+    return lossy(now) && transit_ > last_.least_round_trip + 2 * tolerance;
+  }
+  // It has lately got bytes through, and was still further behind than a viewer can cover.
+  bool crawling(Time now) const { return now < crawls_until_; }
   // All its bytes have lately gone through at once, so nothing on its way is full.
   bool undisturbed(Time now) const { return now - disturbed_ > kEvidenceLasts; }
   // For how long it has acknowledged nothing, though it had bytes to.
@@ -53,6 +59,8 @@ class LinkLag {
   PathState at_loss_;       // When it last got through after one.
   int losses_ = 0;
   Time last_loss_;
+  Duration transit_{};  // The latest.
+  Time crawls_until_ = Time::min();
   int rises_ = 0;
   std::optional<Duration> usual_;  // The least transit before the first rise,
   Duration level_{};               // the transit at the latest,

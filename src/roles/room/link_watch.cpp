@@ -28,6 +28,7 @@ void LinkWatch::look(Time now) {
   last_look_ = now;
   bool shared = true;
   std::ptrdiff_t delayed = 0;
+  bool crawling = false;
   boost::container::static_vector<Duration, kSample> overdue;
   for (auto next = sample_.begin(); next != sample_.end();) {
     auto& [id, lag] = next->second;
@@ -43,6 +44,7 @@ void LinkWatch::look(Time now) {
     lag.look(now, *path, tolerance_.delay);
     shared = shared && !lag.undisturbed(now);
     delayed += lag.delayed(now) ? 1 : 0;
+    crawling = crawling || lag.crawling(now);
     overdue.push_back(lag.overdue(now));
     ++next;
   }
@@ -50,7 +52,11 @@ void LinkWatch::look(Time now) {
   const auto median = overdue.begin() + std::ssize(overdue) / 2;
   std::nth_element(overdue.begin(), median, overdue.end());
   backlog_ = shared && !overdue.empty() ? std::max<Duration>(*median, 0s) : 0s;
-  queueing_ = shared && most_fall_behind();
+  // Behind so deep a backlog, players dial anew before a connection can show it growing. An outage
+  // differs in that nothing gets through, and then all does.
+  if (!crawling || backlog_ <= promise::kCoveredDelay) flowed_ = now;
+  const bool stands = std::min(backlog_, now - flowed_) > promise::kLongestBurst;
+  queueing_ = shared && (stands || most_fall_behind());
   delayed_ = queueing_ || (shared && is_most(delayed, std::ssize(sample_)));
 }
 
@@ -61,7 +67,8 @@ bool LinkWatch::most_fall_behind() const {
   std::size_t struggling = 0;
   for (const auto& [key, link] : sample_) {
     const bool silent = link.lag.silence(last_look_) > promise::kCoveredDelay;
-    const bool behind = link.lag.falling_behind(last_look_);
+    const bool behind =
+        link.lag.falling_behind(last_look_) || link.lag.overflowing(last_look_, tolerance_.delay);
     behind_or_silent += behind || silent ? 1 : 0;
     struggling += !silent && (behind || link.lag.lossy(last_look_)) ? 1 : 0;
   }

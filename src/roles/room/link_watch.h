@@ -30,7 +30,7 @@ class LinkWatch {
 
   // No link is spared, and most take longer than they did. The way may only have grown.
   bool delayed() const { return delayed_; }
-  // And their backlogs keep growing.
+  // And their backlogs keep growing, overflow, or stay deep.
   bool queueing() const { return queueing_; }
   // How far behind most are at this moment, if none is spared.
   Duration backlog() const { return backlog_; }
@@ -54,6 +54,7 @@ class LinkWatch {
   bool delayed_ = false;
   bool queueing_ = false;
   Duration backlog_{};
+  Time flowed_;  // When the links last had no backlog that they were crawling through.
   Time last_look_;
 };
 

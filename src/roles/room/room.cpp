@@ -82,6 +82,7 @@ bool Room::look(Time now, const Carried& carried) {
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
+  if (troubled) calm_from_ = now + promise::kRecovery;
   // A delay is no trouble, but what gets through is measured from its start, in case it grows.
   const bool calm = trouble_ == 0s && !links_.delayed();
   if (calm || now < patient_until_) start_afresh();
@@ -125,8 +126,8 @@ void Room::calibrate(double spared_processor) {
 }
 
 void Room::expect_victims(Time now) {
-  // A deep backlog makes this node's own viewers dial anew.
-  if (trouble_ == 0s && links_.backlog() <= promise::kCoveredDelay)
+  // A deep backlog makes this node's own viewers dial anew, which hides it for a while.
+  if (now >= calm_from_ && links_.backlog() <= promise::kCoveredDelay)
     patient_until_ = now + promise::kRecovery;
 }
 

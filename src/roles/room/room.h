@@ -103,6 +103,7 @@ class Room {
   Duration time_for_backlog_{};
   Shortage short_of_ = Shortage::kNone;
   Time queue_matters_until_ = Time::min();
+  Time calm_from_ = Time::min();
   Time patient_until_ = Time::min();
   Time congested_until_ = Time::min();
 };

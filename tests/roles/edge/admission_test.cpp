@@ -542,7 +542,7 @@ TEST_F(ShowingAPassAgain, ToLoseItEarnsNoSecondOne) {
   EXPECT_EQ(streams_served(), 9U);
 }
 
-TEST_F(KnownBug, APassIsOwedAStreamOnEveryEdge) {
+TEST_F(KnownBug, WithNoDirectorAPassIsOwedAStreamOnEveryEdge) {
   fill_up_to_the_reserve();
   Host& host = world.host("other-edge", false);
   Edge other(host, store, directory, library, {.sign = sign}, 2);

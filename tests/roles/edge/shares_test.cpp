@@ -64,7 +64,27 @@ TEST_F(SharingALink, OnesOwnSeeksDoNotHoldUpARecovery) {
   EXPECT_EQ(restless.told<wire::Admitted>().back().request, requests);
 }
 
+TEST_F(SharingALink, OneWhoScrubsMayUseWhatNobodyHasBooked) {
+  watch();
+  Client& scrubber = watch();
+  for (int turn = 0; turn < 60; ++turn) {
+    ask(scrubber, plain_seek);
+    world.run_for(400ms);
+  }
+  EXPECT_EQ(edge->stats().refused, 0U);
+}
+
+TEST_F(SharingALink, WhatAFloodHasBorrowedGoesBackToNewcomers) {
+  Client& restless = watch();
+  for (Frame i = 1; i <= 20; ++i) {
+    connect({.lecture = BenchLibrary::kSlide, .frame = 4000 * i});
+    flood(restless, plain_seek, 2100ms);
+  }
+  EXPECT_EQ(edge->stats().fed_viewers, 21U);
+}
+
 TEST_F(SharingALink, ANewConnectionBringsNoNewShare) {
+  directory.level = 0.06;  // Room for one viewer, and next to nothing to lend.
   for (Frame turn = 0; turn < 50; ++turn) {
     Client& client = connect({.lecture = BenchLibrary::kSlide, .frame = 100 * turn}, "ann");
     world.run_for(200ms);
@@ -85,6 +105,7 @@ TEST_P(FloodingALink, TakesLittleOfItWhateverTheRequestsSay) {
       {.frame = 0, .reason = PlayReason::kRecover},
   }};
   for (int i = 0; i < 4; ++i) watch("ann");
+  directory.level = 0;  // Nothing is left to lend.
   for (Client& client : clients) client.frames.clear();
   for (int turn = 0; turn < 50; ++turn) {
     for (Client& client : clients) {

@@ -143,6 +143,26 @@ TEST_F(SleepingLinks, BothEndsGiveUpOnASilentOneInTheEnd) {
   EXPECT_EQ(servers.at("stream1").stats().edges, 1U);
 }
 
+TEST_F(SleepingLinks, AFrozenEdgesPromisesAreKeptOnlyForARecoverysTime) {
+  start_idle(8, 30);
+  fill_from_other_edge(0);
+  for (Frame i = 0; i < 80; ++i) {
+    const StudentId student = "student" + std::to_string(i);
+    connect({.lecture = 7,
+             .frame = 1000 * i,
+             .reason = wire::PlayReason::kSeek,
+             .viewing = 5,
+             .patience = 100s,
+             .pass = pass_at(1000 * i, student)},
+            student);
+  }
+  world.run_for(2s);
+  for (const auto& [name, server] : servers) ASSERT_EQ(server.promised_millislots(), 10'000U);
+  edge_host.freeze();
+  world.run_for(kEdgeSilence + promise::kRecovery + 2 * kBeat);
+  for (const auto& [name, server] : servers) EXPECT_EQ(server.promised_millislots(), 0U);
+}
+
 TEST_F(SleepingLinks, WakeWhileSlotsAreScarceSoThatAFreedOneIsFound) {
   start_idle(2);
   fill_from_other_edge(100);

@@ -53,6 +53,18 @@ TEST(Capacity, DoesNotChargeARushOfRequestsToAYoungNodesFirstViewers) {
   }
 }
 
+// As when it meets a rival, or touches its memory for the first time. At first that looks like slow
+// cores.
+TEST(Capacity, ReopensAYoungNodeSoonAfterOneCostlySecond) {
+  Capacity capacity(kUsable);
+  run(capacity, 1s, 0.02, 0.05);
+  run(capacity, 1s, 0.04, 0.7);
+  run(capacity, 3s, 0.02, 0.05);
+  EXPECT_LT(capacity.load(0.1, Demand::kNew), 1);
+  run(capacity, 8s, 0.02, 0.05);
+  EXPECT_LT(capacity.load(0.1, Demand::kNew), 0.2);
+}
+
 TEST(Capacity, FollowsWhatAHeavyLoadCosts) {
   Capacity capacity(kUsable);
   run(capacity, 5min, 0.2, 0.6);

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "roles/room/capacity.h"
 #include "roles/room/paths.h"
 
 namespace convoy::testing {
@@ -76,6 +75,14 @@ TEST_F(Trunks, OneThatIsBackEarlyFromAnOutageShowsNoCollapse) {
   EXPECT_FALSE(queues_within(3s));
 }
 
+TEST_F(Trunks, ADeepBacklogIsABottleneckThoughItHasStoppedGrowing) {
+  paths.set_shares(0.5);
+  queues_within(4s);
+  paths.set_shares(0.999);
+  queues_within(6s);
+  EXPECT_TRUE(watch.queueing());
+}
+
 TEST_F(Trunks, TheVerdictEndsWithinSecondsOfTheGrowth) {
   paths.set_shares(0.6);
   queues_within(1s);
@@ -85,15 +92,6 @@ TEST_F(Trunks, TheVerdictEndsWithinSecondsOfTheGrowth) {
 }
 
 using KnownBug = Trunks;
-
-// As when it meets a rival, or touches its memory for the first time. That looks like slow cores.
-TEST_F(KnownBug, OneCostlySecondClosesAYoungNode) {
-  Capacity capacity(0.8);
-  capacity.calibrate(1s, {.done = 0.02, .share = 0.05, .list_price = 1});
-  EXPECT_LT(capacity.load(0.1, Demand::kNew), 0.2);
-  capacity.calibrate(1s, {.done = 0.04, .share = 0.7, .list_price = 1});
-  EXPECT_GT(capacity.load(0.1, Demand::kNew), 1);
-}
 
 // It cannot be told from one campus's trouble, which one viewer at home is spared.
 TEST_F(KnownBug, OnePeerOnAnotherLinkHidesTheBottleneckOfAllTheRest) {

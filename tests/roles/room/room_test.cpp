@@ -69,6 +69,58 @@ TEST(Room, WaitsOutAHiccupBeforeItSheds) {
   EXPECT_LT(waited, 3s);
 }
 
+class RoomOnAFullLink : public ::testing::Test {
+ protected:
+  RoomOnAFullLink() { sheds_within(30s); }
+
+  bool sheds_within(Duration length, bool with_victims = false) {
+    for (const Time end = paths.now + length; paths.now < end;) {
+      for (const auto& [link, way] : paths.ways) room.links().offer(paths.now, link);
+      paths.step();
+      ++carried.frames;
+      if (with_victims) room.expect_victims(paths.now);
+      if (room.look(paths.now, carried)) return true;
+    }
+    return false;
+  }
+
+  Paths paths{8};
+  Room room{paths, nullptr, {.least_links = 8, .delay = 60ms}};
+  Room::Carried carried{.flowing = {.bytes = 1, .frames = kFramesPerSecond}};
+};
+
+TEST_F(RoomOnAFullLink, GivesAVerdictThoughItsPlayersKeepDiallingAnew) {
+  bool shed = false;
+  for (int round = 0; round < 3 && !shed; ++round) {
+    for (auto& [link, way] : paths.ways) {
+      room.links().drop(link);
+      way = {};
+    }
+    sheds_within(1200ms, /*with_victims=*/true);
+    paths.set_shares(0.4);
+    shed = sheds_within(2s, /*with_victims=*/true);
+  }
+  EXPECT_TRUE(shed);
+}
+
+TEST_F(RoomOnAFullLink, StaysClosedWhileAQueueThatCannotGrowDropsPackets) {
+  for (auto& [link, way] : paths.ways) {
+    way.delay = 160ms;
+    way.loses = true;
+  }
+  sheds_within(20s);
+  EXPECT_EQ(room.guard(), Shortage::kLink);
+  for (auto& [link, way] : paths.ways) way.loses = false;
+  sheds_within(5s);
+  EXPECT_EQ(room.guard(), Shortage::kNone);
+}
+
+TEST_F(RoomOnAFullLink, TakesLossWithNoQueueForNoTrouble) {
+  for (auto& [link, way] : paths.ways) way.loses = true;
+  EXPECT_FALSE(sheds_within(20s));
+  EXPECT_EQ(room.guard(), Shortage::kNone);
+}
+
 struct FixedGauges : Gauges {
   Usage read(Time) override { return usage; }
   Usage usage;
