@@ -1,20 +1,16 @@
-# A WAV file with a hole of zeros is ingested with no warning
+# A WAV file with a hole of zeros was ingested with no warning
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** a passage that was muted to exact zeros draws the warning too
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it. The middle third of a WAV file was zeros, as a broken copy leaves it. Ingest exited with 0 and said nothing.
 
-**Trigger.** The middle third of a WAV file is zeros, as a broken copy leaves it.
+**Cause.** Such zeros are byte for byte a muted passage, so [the search for damage](../ingest-framing.md) left them alone.
 
-**Expected.** A warning.
+**Fix.** Ingest cannot tell the two apart, but whoever made the recording can. So the warning names the times and both readings.
+The survey already lists each packet's checksum, which is 0 for zeros, so nothing is read again. That also covers unsigned and A-law samples, where zeros are no silence.
+Zeros before the first sound or in the last second are ordinary. A hole that fills no whole packet, which is under 8 KiB, can still pass.
 
-**Got.** Exit 0, no warning, and over 6 s of silence. An MPEG file that was cut at a block's end did get a warning.
+Asking that the hole begin at a disk block would spare muted passages, but an interrupted download ends anywhere.
 
-**Runs.** 3 of 3. The control passes: the file is whole.
-
-**Cause.** journal/ingest-framing.md: zeros in uncompressed sound look like a muted passage.
-
-**How ordinary.** A damaged copy of uncompressed sound.
-
-**Test.** `tests/open_bugs/cluster/K5-zeroed-sound-passes-in-silence`, which is expected to fail.
+**Test.** `IngestTest.ZerosInUncompressedSoundAreNamed`.

@@ -27,7 +27,8 @@ std::optional<ListedPacket> PacketListing::read_line(std::string_view line) {
                       .length = std::stod(fields[3]) * tick,
                       .bytes = std::stoul(fields[4]),
                       .key = (flags & kKey) != 0,
-                      .discarded = (flags & kDiscarded) != 0};
+                      .discarded = (flags & kDiscarded) != 0,
+                      .zeros = fields[5] == "0x00000000"};
 }
 
 CopiedPackets copy_packets(Arguments input, int stream, const std::filesystem::path& file) {

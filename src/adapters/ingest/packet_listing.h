@@ -18,6 +18,7 @@ struct ListedPacket {
   std::size_t bytes = 0;
   bool key = false;        // It decodes alone.
   bool discarded = false;  // An edit has cut it out.
+  bool zeros = false;      // It holds nothing else.
 };
 
 // Reads FFmpeg's `framecrc` format.

@@ -47,6 +47,7 @@ Spans gaps_in(const Spans& spans, double shortest) {
 struct Scan {
   ProgramResult result;
   double overlap = 0;  // The most sound that has one time, in seconds.
+  Spans zeros;         // In the sound's packets.
 };
 
 // Asks FFmpeg itself, so that the times are those that it will use when it converts.
@@ -70,7 +71,7 @@ Scan scan_packets(Source& source) {
       overlap = std::max(overlap, pile.seconds);
     }
   }
-  return {std::move(result), overlap};
+  return {std::move(result), overlap, timeline.zeros(source.picture ? 1 : 0)};
 }
 
 // As the file has them, before FFmpeg mends their times.
@@ -212,13 +213,16 @@ void check_length(const Source& source, const Headers& headers, bool damaged, Wa
   warnings.push_back(lengths + "; a track that is not used may be the longer one");
 }
 
+bool is_bare_sound(const Headers& headers) {
+  constexpr std::array kFormats{"wav", "w64", "caf", "aiff"};
+  return std::ranges::count(kFormats, headers.format) != 0;
+}
+
 // What the container's reader says. Decoders also complain of much that does no harm.
 bool reports_damage(const std::string& messages, const Headers& headers, const RawPackets& raw) {
   // These are samples alone, whose loss the framing tells. FFmpeg takes a short last packet for
   // one.
-  for (const char* format : {"wav", "w64", "caf", "aiff"}) {
-    if (headers.format == format) return false;
-  }
+  if (is_bare_sound(headers)) return false;
   // The reader of MP4 also calls flaws in its tables errors.
   const char* sign = headers.format.starts_with("mov,") ? "partial file" : "[error]";
   std::vector<std::string> lines;
@@ -246,6 +250,21 @@ void warn_of_unread_bytes(const Source& source, const RawPackets& raw, const Fra
   warnings.push_back(fmt::format(
       "the last {:.0f}% of the file is not read, and may be more of the recording than its {}",
       std::max(100 * (size - end) / size, 1.0), clock_text(end_of(anything_in(source)))));
+}
+
+// In other containers a hole also hits the packets' heads, which tells it from silence.
+void warn_of_zeroed_sound(const Source& source, const Headers& headers, Spans zeros,
+                          Warnings& warnings) {
+  if (!is_bare_sound(headers) && !headers.format.starts_with("mov,")) return;
+  if (!source.sound || !boost::contains(source.sound->codec, "pcm_")) return;
+  std::erase_if(zeros, [&](const Span& span) {
+    return span.begin <= source.sound_spans.front().begin ||
+           span.begin >= end_of(source.sound_spans) - kLengthSlackSeconds;
+  });
+  if (zeros.empty()) return;
+  warnings.push_back(
+      fmt::format("its sound is all zeros {}: either it was muted there, or this copy has a hole",
+                  describe_spans(zeros)));
 }
 
 void warn_of_late_tracks(const Source& source, const Headers& headers, const Scan& scan,
@@ -335,6 +354,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   source.frames = static_cast<Frame>(std::lround(seconds * kFramesPerSecond));
   if (source.frames == 0) throw std::runtime_error("it is empty");
   warn_of_gaps(source, warnings);
+  warn_of_zeroed_sound(source, headers, scan.zeros, warnings);
   warn_of_late_tracks(source, headers, scan, warnings);
   warn_of_unread_bytes(source, raw, framing, warnings);
   if (source.picture) source.picture->shown = choose_canvas(source);

@@ -89,6 +89,7 @@ void Timeline::read_line(std::string_view line) {
   stream.latest = packet->decoded_at;
   stream.content += packet->length;
   extend(stream.spans, span);
+  if (packet->zeros) extend(stream.zeros, span);
   extend(stream.beginnings, {span.begin, std::min(span.end, span.begin + kBeginningSeconds)});
 }
 
@@ -98,6 +99,10 @@ Spans Timeline::beginnings(int stream) const {
 
 Spans Timeline::spans(int stream) const {
   return streams_.contains(stream) ? joined(streams_.at(stream).spans) : Spans{};
+}
+
+Spans Timeline::zeros(int stream) const {
+  return streams_.contains(stream) ? joined(streams_.at(stream).zeros) : Spans{};
 }
 
 double Timeline::first_key(int stream) const {

@@ -50,6 +50,8 @@ class Timeline {
   Spans spans(int stream) const;
   // The same, with no more of each packet than its beginning.
   Spans beginnings(int stream) const;
+  // Where its packets are all zeros.
+  Spans zeros(int stream) const;
   std::vector<Pile> piles(int stream) const;
   std::size_t packets(int stream) const;
   // The sum of its packets' lengths.
@@ -61,6 +63,7 @@ class Timeline {
   struct Stream {
     Spans spans;
     Spans beginnings;
+    Spans zeros;
     double latest = std::numeric_limits<double>::lowest();
     std::vector<Pile> piles;
     bool piling = false;

@@ -173,6 +173,36 @@ TEST_F(IngestTest, ABlockOfZerosIsDamageWhereNoSilenceCouldBe) {
   }
 }
 
+TEST_F(IngestTest, ZerosInUncompressedSoundAreNamed) {
+  const std::array<std::array<std::string, 2>, 5> cases{{{"a.wav", "pcm_s16le"},
+                                                         {"a.w64", "pcm_u8"},
+                                                         {"a.aiff", "pcm_s24be"},
+                                                         {"a.caf", "pcm_alaw"},
+                                                         {"a.mov", "pcm_s16le"}}};
+  const auto warnings_of = [&](const fs::path& file) {
+    Warnings warnings;
+    survey(file, {}, scratch, warnings);
+    return warnings;
+  };
+  const auto names = [](const char* span) {
+    return ::testing::ElementsAre(::testing::HasSubstr("zeros from "s + span));
+  };
+  for (const auto& [name, codec] : cases) {
+    SCOPED_TRACE(name);
+    const fs::path file =
+        make(name, "-f lavfi -i sine=d=7.5,adelay=2000,apad=whole_dur=10 -c:a " + codec);
+    EXPECT_EQ(warnings_of(file), Warnings()) << "a late start and a moment's padding";
+    const std::string whole = read_file(file);
+    const std::size_t third = whole.size() / 3;
+    write_file(file, std::string(whole).replace(third, third, third, '\0'));
+    EXPECT_THAT(warnings_of(file), names("0:03 to 0:06"));
+    if (name == "a.mov") continue;  // Its tables come last.
+    write_file(file, whole);
+    zero_from(file, 2 * third);
+    EXPECT_THAT(warnings_of(file), names("0:06"));
+  }
+}
+
 TEST_F(IngestTest, KeepsAFileThatIsDamagedInTheMiddleAndSaysSo) {
   const fs::path file = ordinary("a.mp4");
   std::string bytes = read_file(file);
