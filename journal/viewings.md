@@ -26,7 +26,7 @@ The figures below are from before that.
 An erasure at first left those 16 bits. It now reads every lecture's figures, as no list says what a student watched once their summaries have expired. That was not timed with many lectures.
 A mark that another student shares goes too, which only keeps a span blank for longer. Four bits would have needed no erasing, but then five students show as five only half of the time.
 
-Two readings can still differ by one student. Adding to the totals only five students at a time would prevent that, but would hold back the last four for good, which is over 2% of any class under 200.
+Two readings could still differ by one student, until [changes too needed five](bugs/K30-two-readings-show-one-student.md).
 
 ## Where it is kept
 

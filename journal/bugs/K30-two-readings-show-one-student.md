@@ -1,20 +1,13 @@
-# Two readings of the figures show one student's viewing
+# Two readings of the figures showed one student's viewing
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** after a span has been read, up to four later students of it are held back, perhaps for good. A reading may write to the library
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it. A teacher read the figures before and after one student watched, and the difference was that viewing.
 
-**Trigger.** A teacher reads the figures before and after one student watches.
+**Cause.** The least of five held for totals, and not for their changes.
 
-**Expected.** No change for fewer than five.
+**Fix.** Each span has two totals: what teachers have seen, and what has come since, with its own count of students. A reading moves the second into the first if it has five, and stores that before it answers.
+Moving them at each filing would hold students back although nobody had looked. This way a first reading is exact.
 
-**Got.** The difference is that student's viewing.
-
-**Runs.** 3 of 3. The control passes: five watch in between.
-
-**Cause.** The least of five holds for totals, and not for their changes (journal/viewings.md).
-
-**How ordinary.** Plain use.
-
-**Test.** `tests/open_bugs/cluster/K30-two-readings-show-one-student`, which is expected to fail.
+**Test.** `ViewingArchiveTest.TwoReadingsOfTheFiguresDifferByFiveStudentsOrNone`.

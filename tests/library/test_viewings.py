@@ -12,6 +12,7 @@ import time
 import unittest
 import urllib.request
 from collections import Counter, defaultdict
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -79,6 +80,14 @@ class InAFolder(unittest.TestCase):
     def viewings(self, student: str) -> Any:
         return self.cluster.json("viewings", student)["viewings"]
 
+    def frames_shown(self) -> Counter[str]:
+        events = (event for file in self.folder.glob("*.events") for event in csv.DictReader(file.read_text().splitlines()))
+        return Counter(event["student"] for event in events if event["event"] == "shown")
+
+    def has_noted(self, student: str, frames: int) -> bool:
+        seconds: float = sum(sum(viewing["shown_s"].values()) for viewing in self.viewings(student))
+        return round(25 * seconds) >= frames
+
     def test_figures_agree_with_a_replayed_trace_though_the_studio_was_frozen(self) -> None:
         draw = random.Random(1)
         rows: list[Row] = []
@@ -92,6 +101,12 @@ class InAFolder(unittest.TestCase):
         self.signal("studio", signal.SIGCONT)
         shown = self.on_screens()
         self.assertGreater(sum(count for (name, _), count in shown.items() if name == "rewound"), 20)
+
+        # An earlier reading would hold back the last few students of a span.
+        for who, frames in self.frames_shown().items():
+            wait_until(f"all notes on {who}", partial(self.has_noted, who, frames))
+        batches = self.folder / "cluster" / "library" / "viewings" / "new"
+        wait_until("their filing", lambda: not any(batches.glob("[0-9]*")))
 
         def agrees() -> bool:
             told = self.for_teacher()

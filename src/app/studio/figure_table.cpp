@@ -12,16 +12,13 @@ json figure_table(const viewings::LectureFigures& kept, const media::Lecture& le
   viewings::Figures figures;
   for (const viewings::Figures& total : kept.totals()) {
     if (total.recording() == lecture.recording.standard().salt && total.course() == course)
-      add(figures, total);
-  }
-  for (const auto& [name, part] : kept.unattributed()) {
-    if ((name.empty() ? lecture.owning_course() : name) == course) add(figures, part);
+      figures = total;
   }
   json spans = json::array();
   bool hidden = true;
   const Frame end = lecture.recording.frames;
   for (Frame first = 0; first < end; first += kSpanFrames) {
-    const viewings::Span& span = (*figures.mutable_spans())[first / kSpanFrames];
+    const viewings::Span& span = (*figures.mutable_disclosed())[first / kSpanFrames];
     const double frames = std::min(kSpanFrames, end - first);
     // A span that nobody watched is blank too, or it would show where a lone student stopped.
     const auto if_enough = [&](auto total) {

@@ -66,6 +66,12 @@ bool attribute(LectureFigures& kept, const media::Lecture& lecture) {
   return true;
 }
 
+bool disclose(LectureFigures& kept, const media::Lecture& lecture, const std::string& course) {
+  const bool attributed = attribute(kept, lecture);
+  return viewings::disclose(total_of(kept, lecture.recording.standard().salt, course)) ||
+         attributed;
+}
+
 bool forget_erased(Figures& figures, LectureId lecture, const Erasures& erasures) {
   std::set<std::uint32_t> marks;
   for (const auto& [student, erasure] : erasures) marks.insert(viewings::mark_of(student, lecture));

@@ -36,6 +36,9 @@ bool add_new(viewings::LectureFigures& kept, const std::vector<Part>& parts, con
              std::int64_t now);
 // Gives totals that name no recording or course to the lecture's present ones.
 bool attribute(viewings::LectureFigures& kept, const media::Lecture& lecture);
+// Adds to what the course's teachers may see each span's news, once those are of enough students.
+bool disclose(viewings::LectureFigures& kept, const media::Lecture& lecture,
+              const std::string& course);
 
 // An edge's batch does not say when a student watched. So one who was erased does not count towards
 // a span's five for as long as the erasure is noted.

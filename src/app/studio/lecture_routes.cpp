@@ -59,7 +59,7 @@ net::HttpResponse LectureRoutes::serve(const Call& call, const std::string& cour
   }
   if ((part == "/figures" || part == "/figures.csv") && method == "GET") {
     require_listed(old, course);
-    const json table = figure_table(archive_.figures_of(*id), old, course);
+    const json table = figure_table(archive_.disclose_figures(*id, old, course), old, course);
     if (part == "/figures") return json_response(table);
     return {.content_type = "text/csv", .body = as_csv(table)};
   }

@@ -260,6 +260,18 @@ viewings::LectureFigures ViewingArchive::figures_of(LectureId lecture) const {
   return decode<viewings::LectureFigures>(key, objects_.get(key));
 }
 
+viewings::LectureFigures ViewingArchive::disclose_figures(LectureId id,
+                                                          const media::Lecture& lecture,
+                                                          const std::string& course) const {
+  viewings::LectureFigures stored;
+  change<viewings::LectureFigures>(objects_, figures_key(id), [&](auto& kept) {
+    const bool changed = disclose(kept, lecture, course);
+    stored = kept;
+    return changed;
+  });
+  return stored;
+}
+
 std::vector<Row> ViewingArchive::rows_of(std::uint64_t student) const {
   const Erasures erased = erasures();
   Failures failures(objects_);

@@ -26,6 +26,9 @@ class ViewingArchive {
 
   // As far as the batches are filed.
   viewings::LectureFigures figures_of(LectureId lecture) const;
+  // The same, once it has stored what the course's teachers may now see of them.
+  viewings::LectureFigures disclose_figures(LectureId id, const media::Lecture& lecture,
+                                            const std::string& course) const;
   // All that are stored, however old.
   std::vector<viewings::Row> rows_of(std::uint64_t student) const;
   // Their rows, and their marks in every lecture's figures. Also what edges send later about

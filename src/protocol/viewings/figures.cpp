@@ -10,6 +10,14 @@ void stop_counting_students(Span& span) {
   span.clear_students();
 }
 
+void add_span(Span& total, const Span& span) {
+  total.set_frames(total.frames() + span.frames());
+  total.set_rewinds(total.rewinds() + span.rewinds());
+  total.set_leavers(total.leavers() + span.leavers());
+  if (span.enough_students()) stop_counting_students(total);
+  for (const std::uint32_t mark : span.students()) count_student(total, mark);
+}
+
 }  // namespace
 
 std::uint16_t mark_of(std::uint64_t student, LectureId lecture) { return mix(student, lecture); }
@@ -21,14 +29,18 @@ void count_student(Span& span, std::uint16_t mark) {
 }
 
 void add(Figures& sum, const Figures& more) {
-  for (const auto& [index, span] : more.spans()) {
-    Span& total = (*sum.mutable_spans())[index];
-    total.set_frames(total.frames() + span.frames());
-    total.set_rewinds(total.rewinds() + span.rewinds());
-    total.set_leavers(total.leavers() + span.leavers());
-    if (span.enough_students()) stop_counting_students(total);
-    for (const std::uint32_t mark : span.students()) count_student(total, mark);
+  for (const auto& [index, span] : more.spans()) add_span((*sum.mutable_spans())[index], span);
+}
+
+bool disclose(Figures& figures) {
+  std::vector<std::uint32_t> moved;
+  for (const auto& [index, span] : figures.spans()) {
+    if (!span.enough_students()) continue;
+    add_span((*figures.mutable_disclosed())[index], span);
+    moved.push_back(index);
   }
+  for (const std::uint32_t index : moved) figures.mutable_spans()->erase(index);
+  return !moved.empty();
 }
 
 bool forget_students(Figures& figures, const std::set<std::uint32_t>& marks) {

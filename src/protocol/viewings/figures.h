@@ -15,6 +15,8 @@ inline constexpr int kEnoughStudents = 5;
 std::uint16_t mark_of(std::uint64_t student, LectureId lecture);
 void count_student(Span& span, std::uint16_t mark);
 void add(Figures& sum, const Figures& more);
+// Moves each span that has enough students to `disclosed`. False if there was none.
+bool disclose(Figures& figures);
 // What they watched stays in the totals. False if it had none of the marks.
 bool forget_students(Figures& figures, const std::set<std::uint32_t>& marks);
 

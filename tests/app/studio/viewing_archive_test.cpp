@@ -1,7 +1,6 @@
 #include "app/studio/viewing_archive.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "adapters/media/scratch.h"
 #include "app/studio/figure_table.h"
@@ -79,7 +78,7 @@ class ViewingArchiveTest : public media::ScratchTest {
 
   nlohmann::json table(const std::string& course) const {
     archive.file_batches(kNow);
-    return figure_table(archive.figures_of(kLecture), lecture, course);
+    return figure_table(archive.disclose_figures(kLecture, lecture, course), lecture, course);
   }
 
   void pass(Duration time, const std::function<void()>& hourly) {
@@ -119,9 +118,8 @@ TEST_F(ViewingArchiveTest, ACourseSeesOnlyItsOwnTotalsAndOnlyOfFiveStudents) {
   receive(batch(6, ""));
   EXPECT_EQ(as_csv(table("17")), "from_s,to_s,watched,rewound,left\n0,5,7.000,0,7\n5,5.2,,,\n");
   EXPECT_EQ(table("18").at("hidden"), true);
-  EXPECT_THAT(archive.figures_of(kLecture).unattributed().at("").spans().at(0).students(),
-              SizeIs(1));
-  receive(batch(7));
+  EXPECT_THAT(archive.figures_of(kLecture).totals().at(0).disclosed().at(0).students(), IsEmpty());
+  for (const int student : {1, 2, 3, 4, 7}) receive(batch(student));
   archive.file_batches(kNow);
   EXPECT_THAT(marks(), IsEmpty());
 }
@@ -247,10 +245,12 @@ TEST_F(ViewingArchiveTest, ABatchThatAReadMissesCountsLaterAndOnce) {
   const std::string repeat = objects.real->get(objects.lagging).value().bytes;
   EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 5);
   const std::string key = std::exchange(objects.lagging, "");
-  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 6);
+  for (const int student : {2, 3, 4, 5}) receive(batch(student));
+  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 10);
   EXPECT_THAT(archive.rows_of(1), SizeIs(1));
   objects.put_if(key, repeat, std::nullopt);
-  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 6);
+  for (const int student : {2, 3, 4, 5, 6}) receive(batch(student));
+  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 15);
 }
 
 TEST_F(ViewingArchiveTest, UnreadableFiguresHoldUpNothingElseAndLoseNothing) {
@@ -368,15 +368,19 @@ TEST_F(ViewingArchiveTest, ADamagedBatchHoldsUpNoOther) {
   EXPECT_THAT(archive.rows_of(1), SizeIs(1));
 }
 
-using KnownBug = ViewingArchiveTest;
-
-TEST_F(KnownBug, TwoReadingsOfTheFiguresDifferByOneStudent) {
-  const auto watched = [&] { return table("17").at("spans").at(0).at("watched").get<double>(); };
-  for (const int student : {1, 2, 3, 4, 5}) receive(batch(student));
-  const double before = watched();
-  receive(batch(6));
-  const double difference = watched() - before;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(difference, 1), "difference");
+TEST_F(ViewingArchiveTest, TwoReadingsOfTheFiguresDifferByFiveStudentsOrNone) {
+  for (const int student : {1, 2, 3, 4, 5, 6}) {
+    receive(batch(student));
+    archive.file_batches(kNow);
+  }
+  const nlohmann::json before = table("17");
+  EXPECT_EQ(before.at("spans").at(0).at("watched"), 6) << "a first reading holds nobody back";
+  for (const int student : {7, 7, 7, 7, 7, 8, 9, 1}) {
+    receive(batch(student));
+    EXPECT_EQ(table("17"), before);
+  }
+  receive(batch(10));
+  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 15);
 }
 
 }  // namespace
