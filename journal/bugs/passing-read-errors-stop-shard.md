@@ -1,16 +1,13 @@
-# Three seconds of read errors on three disks stop the shard until `accept-loss`
+# Three seconds of read errors on three disks stopped the shard until `accept-loss`
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** a running replica with a truly bad sector stays out about 15 s longer
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it. Reads failed with EIO for 3 s on three of five replicas. Each salvaged its sound files, and counted as lost.
 
-**Trigger.** Reads fail with EIO for 3 s on three of five replicas, while their syncs work. No file is changed.
+**Cause.** Reopening examined the files once, within a second of the error, and took a second EIO for damage.
 
-**Got.** Each salvages ("0 had damage"), and counts as lost. No quorum 20 s later, in 2 runs of 2. No place is lost after `accept-loss`. With `--all`, all five fail, and the shard comes back by itself.
+**Fix.** An EIO is damage only if the device writes and reads back a new file both before and after it, and if that happens at 16 reopenings.
+A process that starts cannot wait, so it asks only for the first. If the device reads nothing, it exits and changes no file of the database.
 
-**Cause.** `RocksDisk::open` examines the files once, within a second of the error, and takes an EIO there for damage. So the fix covers only read errors that end before that, or come with failing syncs.
-
-**0.5.0** has it too.
-
-**Test.** `tests/open_bugs/store/passing-read-errors-stop-shard`, which is expected to fail.
+**Tests.** `Soundness.ADeviceThatReadsNothingIsNoLossHoweverLongThatLasts` and `ASectorIsALossOnlyIfItStaysUnreadable`.

@@ -1,17 +1,16 @@
-# With syncs of 100 ms, the receipt has four "continues" in ten refused
+# With syncs of 100 ms, the receipt had four "continues" in ten refused
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** each commit's bytes are written twice, by two threads. That was not measured at a shard's full load
 
-An independent tester (a model) found it, and wrote this account. It came with [the receipt](two-damaged-logs-lose-a-save.md), which stays, as a wrong answer is worse than a refusal. Left to try: a receipt that holds the last write itself could be synced at the same time as the log.
+An independent tester (a model) found it. It came with [the receipt](two-damaged-logs-lose-a-save.md), so 0.5.0 does not have it.
 
-**Trigger.** Each sync takes 100 ms on every replica, as on one machine's busy disk, while 40 students save. `SYNC_MS` changes it.
+**Cause.** A commit made two syncs in turn. A read waits for the commit under way and then for its own, so for up to four syncs, and fails after 300 ms.
 
-**Got.** 14 of 35, 17 of 34 and 14 of 35 were refused. The control had none of 93.
+**Fix.** Both files are synced at once. A power cut can then leave the receipt one write ahead of the log, so it holds that write, and opening puts it back.
+A write that is whole in neither file was never confirmed. Once both syncs have ended, an unsynced change marks it as confirmed.
+So a loss passes for a torn write only if the power fails within seconds of it, and that write is then damaged in both files, with the receipt's head and length intact.
 
-**Cause** (from reading). `RocksDisk::write` now makes two syncs in turn. A read waits for the commit under way and then for its own group's, so for up to four syncs, and fails after 300 ms.
-The journal names the second write as a cost, but not this effect.
+The receipt names students, so each write overwrites all of the last, and opening clears it.
 
-**0.5.0** does not have it at this delay: none of 59.
-
-**Test.** `tests/open_bugs/store/receipt-halves-bearable-sync-time`, which is expected to fail.
+**Tests.** The four of `PowerCut`, and `Soundness.TheReceiptKeepsNothingOfEarlierWrites`.

@@ -9,7 +9,7 @@ An independent tester (a model) found it. With a log cut, deleted or given a wro
 
 **Fix.** After each synced write, and before anybody is told, the disk durably notes that write's seal in `RECEIPT`. Opening first reads the database without changing it, and salvages unless it reaches that seal. A key in the database says that a receipt is due, so a missing one is damage too. A folder of 0.5.0 has neither, and is judged by the old rule once.
 
-An unsynced receipt would cost nothing, but after a power cut it is up to 30 s old, and those are the very writes in question. Syncing both files at once would let the receipt run ahead of a torn write.
+An unsynced receipt would cost nothing, but after a power cut it is up to 30 s old, and those are the very writes in question. Syncing the files in turn [proved too slow](receipt-halves-bearable-sync-time.md).
 
 **Test.** `Soundness.ALogThatWasCutIsNoticed`, `ARecordWhoseLengthGrewIsNoticed` and the two of a missing log, which failed without the fix. The simulated disk has no log, so seeded faults do not draw this.
 

@@ -103,9 +103,23 @@ rocksdb::Status open_database(const std::filesystem::path& folder,
   return status;
 }
 
-// RocksDB gives it no code of its own.
+// RocksDB gives it no code of its own, and calls some that it meets in opening corruption.
 bool is_device_error(const rocksdb::Status& status) {
-  return status.IsIOError() && status.ToString().ends_with(std::generic_category().message(EIO));
+  return (status.IsIOError() || status.IsCorruption()) &&
+         status.ToString().find(std::generic_category().message(EIO)) != std::string::npos;
+}
+
+bool device_works(const std::filesystem::path& folder) {
+  rocksdb::Env* system = rocksdb::Env::Default();
+  const std::string path = folder / "PROBE";
+  std::unique_ptr<rocksdb::RandomAccessFile> file;
+  std::array<char, kFormat.size()> space{};
+  rocksdb::Slice read;
+  const bool works = rocksdb::WriteStringToFile(system, kFormat, path, /*should_sync=*/true).ok() &&
+                     system->NewRandomAccessFile(path, &file, {}).ok() &&
+                     file->InvalidateCache(0, 0).ok() &&
+                     file->Read(0, space.size(), &read, space.data()).ok();
+  return system->DeleteFile(path).ok() && works;
 }
 
 // A file's footer has no checksum, so damage there reads as a feature that RocksDB lacks.

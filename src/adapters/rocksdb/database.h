@@ -48,6 +48,8 @@ rocksdb::Status write_synced(rocksdb::DB& database, rocksdb::WriteBatch& batch);
 
 // EIO: a bad sector, or else a device that is away for a moment.
 bool is_device_error(const rocksdb::Status& status);
+// Whether it takes a new file in that folder, and gives it back.
+bool device_works(const std::filesystem::path& folder);
 // Whether a read shows the files to be at fault. A full disk is no damage.
 bool is_damage(const rocksdb::Status& status);
 

@@ -10,7 +10,6 @@
 
 #include "adapters/backups/backup_file.h"
 #include "adapters/rocksdb/database.h"
-#include "adapters/rocksdb/receipt.h"
 #include "adapters/rocksdb/salvage.h"
 #include "base/core/invariant.h"
 #include "protocol/positions/old_formats.h"
@@ -27,6 +26,8 @@ constexpr std::size_t kKeysPerReader = 1024;
 constexpr std::size_t kMaxReaders = 4;
 // Just fills a table of a million places, which takes 100 MB.
 constexpr std::size_t kRecentKeys = 850'000;
+// A replica reopens a disk that has failed once a second.
+constexpr int kRereads = 15;
 
 std::filesystem::path made(std::filesystem::path folder) {
   if (std::filesystem::create_directories(folder)) {
@@ -85,32 +86,50 @@ rocksdb::Status RocksDisk::open() {
   rocksdb::Status files =
       damaged_ || awaits_salvage(folder_)
           ? rocksdb::Status::Corruption("in its files")
-          : examine(folder_, doubted_ ? Examination::kEveryBlock : Examination::kSeal);
+          : examine_files(doubted_ ? Examination::kEveryBlock : Examination::kSeal);
   if (files.ok()) {
     status = open_examined();
     if (!status.ok()) database_.reset();
     // Opening writes too, and a write that fails says nothing against the files.
-    files = is_device_error(status) ? examine(folder_, Examination::kEveryBlock) : status;
+    files = is_device_error(status) ? examine_files(Examination::kEveryBlock) : status;
   }
   if (is_damage(files)) {
     spdlog::error("store: {} is damaged, so it is being rebuilt: {}", folder_.string(),
                   files.ToString());
     status = salvage(folder_);
-    if (status.ok()) status = open_examined();
+    if (status.ok()) status = open_database(folder_, database_);
+    if (status.ok()) status = take_up_database();
   } else if (!files.ok()) {
     status = files;
   }
-  if (status.ok()) damaged_ = doubted_ = false;
+  if (status.ok()) {
+    damaged_ = doubted_ = false;
+    rereads_left_ = kRereads;
+  }
   // Old files still show the students whom it has erased.
   if (status.ok() && knows_erasure(*database_)) discard_damaged_files(folder_);
   if (!status.ok()) database_.reset();
   return status;
 }
 
+// An I/O error is damage only if it lasts, on a device that works before and after it.
+rocksdb::Status RocksDisk::examine_files(Examination depth) {
+  const bool worked = device_works(folder_);
+  rocksdb::Status files = examine(folder_, depth);
+  if (!is_device_error(files) || (worked && device_works(folder_) && rereads_left_-- <= 0))
+    return files;
+  return rocksdb::Status::TryAgain(files.ToString());
+}
+
 rocksdb::Status RocksDisk::open_examined() {
   rocksdb::Status status = open_database(folder_, database_);
-  if (status.ok()) status = inspect();
-  if (status.ok()) status = begin_receipts(folder_, seal_);
+  if (status.ok()) status = receipt_.complete(*database_);
+  return status.ok() ? take_up_database() : status;
+}
+
+rocksdb::Status RocksDisk::take_up_database() {
+  rocksdb::Status status = inspect();
+  if (status.ok()) status = receipt_.begin(seal_);
   return status.ok() ? take_over_old_contents() : status;
 }
 
@@ -177,8 +196,7 @@ rocksdb::Status RocksDisk::write(rocksdb::WriteBatch& batch, std::string changes
   batch.Delete(numbered_key(kSealPrefix, seal_));
   batch.Put(numbered_key(kSealPrefix, ++seal_), ChangeLog::encode(head));
   batch.Put(kHasReceiptKey, "");
-  rocksdb::Status status = write_synced(*database_, batch);
-  if (status.ok()) status = write_receipt(folder_, seal_);
+  rocksdb::Status status = receipt_.write(*database_, batch, seal_);
   if (status.ok()) log_.advance(head);
   return status;
 }

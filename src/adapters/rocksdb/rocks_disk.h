@@ -11,6 +11,7 @@
 #include "adapters/net/event_loop.h"
 #include "adapters/rocksdb/change_log.h"
 #include "adapters/rocksdb/purger.h"
+#include "adapters/rocksdb/receipt.h"
 #include "adapters/rocksdb/recent_values.h"
 #include "base/core/file.h"
 #include "protocol/positions/disk.h"
@@ -61,7 +62,9 @@ class RocksDisk final : public Disk {
   };
 
   rocksdb::Status open();
+  rocksdb::Status examine_files(Examination depth);
   rocksdb::Status open_examined();
+  rocksdb::Status take_up_database();
   rocksdb::Status inspect();
   rocksdb::Status take_over_old_contents();
   rocksdb::Status write(rocksdb::WriteBatch& batch, std::string changes = {});
@@ -99,6 +102,8 @@ class RocksDisk final : public Disk {
   bool failing_ = false;
   std::string state_at_open_;
   std::uint64_t seal_ = 0;
+  Receipt receipt_{folder_};
+  int rereads_left_ = 0;  // Before an unreadable sector counts as bad. A start cannot wait.
   Time last_flush_ = net::EventLoop::now();
   Forgetting forgetting_;
   Purger purger_;

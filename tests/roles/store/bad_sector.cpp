@@ -12,13 +12,13 @@ namespace {
 
 std::atomic<ino_t> bad_file = 0;
 std::atomic<std::uintmax_t> bad_offset = 0;
+std::atomic<bool> all_bad = false;
 
 bool fails(int descriptor, std::uintmax_t offset, std::size_t size) {
   struct stat file {};
-  if (bad_file == 0 || fstat(descriptor, &file) != 0 || file.st_ino != bad_file ||
-      bad_offset < offset || bad_offset >= offset + size) {
-    return false;
-  }
+  const bool at_sector = bad_file != 0 && fstat(descriptor, &file) == 0 &&
+                         file.st_ino == bad_file && bad_offset - offset < size;
+  if (!at_sector && !all_bad) return false;
   errno = EIO;
   return true;
 }
@@ -49,5 +49,8 @@ BadSector::BadSector(const std::filesystem::path& file, std::uintmax_t offset) {
 }
 
 BadSector::~BadSector() { bad_file = 0; }
+
+FailingReads::FailingReads() { all_bad = true; }
+FailingReads::~FailingReads() { all_bad = false; }
 
 }  // namespace convoy::testing

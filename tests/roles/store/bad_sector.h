@@ -12,4 +12,11 @@ class BadSector {
   ~BadSector();
 };
 
+// While it lives, they fail everywhere.
+class FailingReads {
+ public:
+  FailingReads();
+  ~FailingReads();
+};
+
 }  // namespace convoy::testing

@@ -121,6 +121,90 @@ TEST_F(Soundness, AVolumeThatIsAwayForAWhileIsNoLoss) {
   expect_sound();
 }
 
+TEST_F(Soundness, ADeviceThatReadsNothingIsNoLossHoweverLongThatLasts) {
+  {
+    const testing::FailingReads failing;
+    EXPECT_TRUE(scan(kEverything, SIZE_MAX).entries.empty());
+    for (int tries = 0; tries < 40; ++tries) EXPECT_FALSE(reopen());
+    EXPECT_ANY_THROW(open());
+  }
+  open();
+  expect_sound();
+}
+
+TEST_F(Soundness, ASectorIsALossOnlyIfItStaysUnreadable) {
+  {
+    const testing::BadSector sector(newest(".sst"), 0);
+    EXPECT_TRUE(scan(kEverything, SIZE_MAX).entries.empty());
+    for (int tries = 0; tries < 10; ++tries) EXPECT_FALSE(reopen());
+  }
+  ASSERT_TRUE(reopen());
+  expect_sound();
+  const testing::BadSector sector(newest(".sst"), 0);
+  EXPECT_TRUE(scan(kEverything, SIZE_MAX).entries.empty());
+  for (int tries = 0; !reopen(); ++tries) ASSERT_LT(tries, 20);
+  EXPECT_NE(disk->identity(), 0);
+}
+
+// The power fails while key 3 is written, or before the receipt's next change is on the disk.
+class PowerCut : public Soundness {
+ protected:
+  void SetUp() override {
+    Soundness::SetUp();
+    confirmed_bytes = fs::file_size(newest(".log"));
+    const testing::FailingSyncs failing;
+    ASSERT_FALSE(merge(entry(3, encode_value(record(3)))));
+    disk.reset();
+  }
+  void cut_log(std::size_t size) {
+    change_log([size](std::string& bytes) { bytes.resize(size); });
+  }
+
+  const fs::path receipt = folder.path() / "RECEIPT";
+  std::size_t confirmed_bytes = 0;
+};
+
+TEST_F(PowerCut, TheReceiptWaitsForNoSyncOfTheLogAndMakesUpForIt) {
+  cut_log(confirmed_bytes + 10);
+  open();
+  EXPECT_EQ(read(3), record(3));
+  expect_sound();
+}
+
+TEST_F(PowerCut, AWriteThatIsTornInBothFilesIsNoLoss) {
+  cut_log(confirmed_bytes + 10);
+  write_file(receipt, read_file(receipt).replace(60, 20, 20, 'x'));
+  open();
+  EXPECT_EQ(read(3), std::nullopt);
+  expect_sound();
+}
+
+TEST_F(PowerCut, ALogThatLacksAnEarlierWriteTooIsNoticed) {
+  cut_log(confirmed_bytes - 1);
+  expect_lost();
+}
+
+TEST_F(PowerCut, ACutInBothFilesIsNoticed) {
+  cut_log(confirmed_bytes + 10);
+  fs::resize_file(receipt, 60);
+  expect_lost();
+}
+
+TEST_F(Soundness, TheReceiptKeepsNothingOfEarlierWrites) {
+  const auto names_ada = [&] {
+    return read_file(folder.path() / "RECEIPT").find("ada lovelace") != std::string::npos;
+  };
+  for (const std::uint64_t round : {1, 2}) {
+    std::string entries;
+    for (LectureId lecture = 0; lecture < 5000; ++lecture)
+      append_entry(entries, encode_key({"ada lovelace", lecture}), encode_value(record(round)));
+    ASSERT_TRUE(merge(entries));
+    ASSERT_TRUE(names_ada());
+    ASSERT_TRUE(round == 1 ? save("short") : reopen());
+    EXPECT_FALSE(names_ada());
+  }
+}
+
 // A replica that catches up goes on without a peer only if that refuses, or falls silent.
 TEST(HungDisk, ItsReplicaRefusesReadsThoughItStillAnswersProbes) {
   testing::StoreCluster cluster;
