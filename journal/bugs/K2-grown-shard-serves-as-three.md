@@ -1,7 +1,7 @@
 # A grown shard served as its old three
 
 **State:** fixed
-**Cost:** availability: a shard of three whose config already names five needs one of the other two to answer, if a disk is lost while all restart
+**Cost:** availability: a shard of three whose config already names five needs one of the other two to answer, if a disk is lost while all restart. `grow` cannot end while a member is away
 
 Found by an independent tester (a model). A replica that had missed `grow`, an old copy and an empty disk gave an older place.
 
@@ -11,4 +11,5 @@ Found by an independent tester (a model). A replica that had missed `grow`, an o
 
 **Tests.** `Growing.AnEmptyDiskAnOldCopyAndAReplicaThatWasAwayDoNotServeAsTheOldThree`.
 
-**What is left.** If the empty replica's config still names three, nothing on the three machines shows the growth. Refusing `grow` while a member is away would close that, at the price of not growing a shard when it is weakest.
+**A second fix.** If the empty replica's config still named three, nothing on the three machines showed the growth. So the last step of `grow` now waits until all five serve under the layout before it, in which the new two already vote.
+A dead member must first be replaced. Only [two old disks](K1-two-old-disks-lose-a-save.md) can then hide the growth. `Growing.WaitsForAReplicaThatIsAwayAsItsConfigMayNameOnlyThree` tests it.

@@ -13,3 +13,5 @@ Having edges remember their store was rejected: a new edge has no memory, and a 
 **Tests.** `StrayStore.IsNotFoundedOnReplacedNodesWhileTheRealOneRuns`. `OnReplacedNodesTakesNoClientFromTheRealOneDuringAnOutage` now freezes the real store before it starts the cleared nodes, as they would found nothing otherwise.
 
 **What is left.** Cleared nodes still found a store if no member can reach them as they start, or if each seat has changed hands twice. They then see what the nodes of a new installation see.
+An edge with no memory and the old config sees what a new installation's does, too. So no rule of theirs can found the one store and not the other.
+Only a founding on the operator's word could, which every installation and every recovery would then need. `KnownBug.ClearedNodesThatTheStoreCannotReachFoundAnother` shows it.

@@ -264,7 +264,10 @@ Step Planner::operator()(const Growth& growth) const {
     return {kRefuse, fmt::format("that shard is growing already: run `convoy positions grow {} {}`",
                                  shard.front().address, fmt::join(seated, " "))};
   }
-  if (auto wait = await_sound(layout, replies, shard, added)) return *wait;
+  // A member that has missed the growth could later pass for the old shard, beside an old copy and
+  // an empty disk.
+  const Seats awaited = role == Role::kNewcomer ? voters_of(shard) : added;
+  if (auto wait = await_sound(layout, replies, shard, awaited)) return *wait;
   if (role == Role::kSettled) {
     return {kDone, fmt::format("shard {} has five replicas under layout {}", seat->shard + 1,
                                layout.number)};

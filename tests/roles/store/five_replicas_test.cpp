@@ -344,7 +344,7 @@ TEST(Growing, KeepsSavesThatOnlyTwoOfTheThreeHeld) {
 TEST(Growing, AnEmptyDiskAnOldCopyAndAReplicaThatWasAwayDoNotServeAsTheOldThree) {
   Shard shard(3);
   const SimulatedDisk::Contents old = shard.node("b0").disk().contents;
-  shard.stop({"c0"});
+  const SimulatedDisk::Contents away = shard.node("c0").disk().contents;  // As 0.5.0 allowed.
   ASSERT_TRUE(shard.run(kGrowth).success);
   ASSERT_TRUE(shard.saves(2));
   shard.stop(kFive);
@@ -352,12 +352,21 @@ TEST(Growing, AnEmptyDiskAnOldCopyAndAReplicaThatWasAwayDoNotServeAsTheOldThree)
   for (auto& [name, node] : shard.nodes) node.configure({kFive});
   shard.give_disk("a0");
   shard.give_disk("b0", old);
-  shard.start({"c0"});
+  shard.give_disk("c0", away);
   shard.world.run_for(15s);
   EXPECT_FALSE(shard.read(key(1)).quorum);
   shard.start({"d0", "e0"});
   ASSERT_TRUE(shard.run_until_ready(kFive));
   EXPECT_EQ(shard.read_many(kKeys, 2), kKeys);
+}
+
+TEST(Growing, WaitsForAReplicaThatIsAwayAsItsConfigMayNameOnlyThree) {
+  Shard shard(3);
+  shard.stop({"c0"});
+  EXPECT_THAT(shard.run(kGrowth).message, HasSubstr("c0 to run"));
+  EXPECT_TRUE(shard.saves(2));
+  shard.start({"c0"});
+  EXPECT_TRUE(shard.run(kGrowth).success);
 }
 
 TEST(Growing, AConfigThatNamesFiveTooEarlyStopsNoShardOfThreeWhileASpareAnswers) {
@@ -401,8 +410,11 @@ TEST(Growing, ANodeThatOnlyCopiesCostsNothingAndGivesWayToAnother) {
   EXPECT_TRUE(shard.saves(2));
   EXPECT_THAT(shard.run(kGrowth).message, HasSubstr("d0 to run"));
   shard.start({"e0", "other"});
-  ASSERT_TRUE(shard.run(Growth{"c0", {"e0", "other"}}).success);
-  shard.stop({"a0"});
+  const Growth growth{"c0", {"e0", "other"}};
+  EXPECT_THAT(shard.run(growth).message, HasSubstr("b0 to run"));
+  shard.start({"b0"});
+  ASSERT_TRUE(shard.run(growth).success);
+  shard.stop({"a0", "b0"});
   EXPECT_EQ(shard.read_many(kKeys, 2), kKeys);
 }
 

@@ -221,5 +221,16 @@ TEST(StrayStore, OnReplacedNodesTakesNoClientFromTheRealOneDuringAnOutage) {
   EXPECT_EQ(cluster.read_many(kKeys), kKeys);
 }
 
+TEST(KnownBug, ClearedNodesThatTheStoreCannotReachFoundAnother) {
+  StoreCluster cluster;
+  replace_and_clear_every_node(cluster);
+  for (const Address& address : kFirstShard) cluster.world.isolate("new-" + address);
+  for (const Address& address : kFirstShard) cluster.node(address).start();
+  cluster.world.run_for(5s);
+  cluster.restart_client();
+  const PositionStore::Result result = cluster.read(key(1));
+  EXPECT_TRUE(result.quorum && !result.place()) << "it is mended";
+}
+
 }  // namespace
 }  // namespace convoy::testing
