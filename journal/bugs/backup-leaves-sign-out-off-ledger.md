@@ -1,16 +1,12 @@
-# A sign-out from 0.5.0 or another machine never reaches the ledger, so a restore undoes it
+# A sign-out from 0.5.0 or another machine never reached the ledger, so a restore undid it
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it. After a backup came a sign-out where the ledger was not, and then a backup beside the ledger. The store was lost, and the first backup restored. The void token worked again.
 
-**Trigger.** A backup, a sign-out where the ledger is not (or by 0.5.0, before the upgrade), and a backup beside the ledger. The store is lost, and the first backup is restored.
+**Cause.** `scan_store` gave the ledger the erasures that it lacked, but no sign-outs.
 
-**Got.** The void token gets 200, in 2 runs of 2. The control signs out beside the ledger, and gets 401. Restoring the later backup too voids it again.
+**Fix.** It gives it both. `sign-out` too adds all that the ledger lacks.
 
-**Cause.** `scan_store` gives the ledger the erasures that it lacks, but no sign-outs.
-
-**0.5.0** has it for every sign-out.
-
-**Test.** `tests/open_bugs/store/backup-leaves-sign-out-off-ledger`, which is expected to fail.
+**Test.** `StoreProcesses.ABackupGivesTheLedgerTheSignOutsThatItLacks`.

@@ -170,6 +170,34 @@ TEST_F(StoreCommands, ABackupRestoresIntoAnEmptyStore) {
   EXPECT_EQ(resume(positions_), positions_);
 }
 
+TEST_F(StoreCommands, AnOutdatedCopyOfTheLedgerIsRefusedUntilItsOwnStoreHasMendedIt) {
+  namespace fs = std::filesystem;
+  const auto in = [&](const char* name) { return (folder_.path() / name).string(); };
+  const auto restore = [&](const char* backup, const char* ledger) {
+    return convoy({"positions", "--config", cluster_.config_file(), "restore", in(backup),
+                   "--ledger", in(ledger)});
+  };
+  const auto outdated = ::testing::HasSubstr("is an outdated copy");
+  operate({"positions", "backup", in("monday"), "--ledger", in("first")});
+  for (const char* copy : {"second", "third"}) fs::copy(in("first"), in(copy));
+  operate({"positions", "erase", "student1", "--issuer", "none", "--ledger", in("first")});
+  EXPECT_THAT(restore("monday", "second").errors, outdated);
+  operate({"positions", "erase", "student2", "--issuer", "none", "--ledger", in("second")});
+  for (const char* copy : {"first", "second"})
+    EXPECT_THAT(restore("monday", copy).errors, outdated);
+  operate({"positions", "backup", in("tuesday"), "--ledger", in("second")});
+
+  for (const std::string& name : cluster_.probe().names("store")) destroy(name);
+  cluster_.start_all();
+  operate({"positions", "backup", in("empty"), "--ledger", in("third")});
+  EXPECT_EQ(restore("empty", "third").exit_code, 0);
+  EXPECT_THAT(restore("monday", "third").errors, outdated);
+  EXPECT_THAT(operate({"positions", "get", "student1", "7"}), ::testing::HasSubstr("no saved"));
+  EXPECT_EQ(restore("monday", "second").exit_code, 0);
+  positions_["student1"] = positions_["student2"] = 0;
+  EXPECT_EQ(resume(positions_), positions_);
+}
+
 TEST_F(StoreCommands, ABackupIntoAFolderRotatesOnlyItsOwnStoresAndIsReported) {
   namespace fs = std::filesystem;
   const fs::path backups = folder_.path() / "backups";

@@ -11,6 +11,7 @@
 #include "app/commands/admin_client.h"
 #include "app/commands/layout_commands.h"
 #include "app/commands/ledger_file.h"
+#include "app/commands/ledger_notes.h"
 #include "app/commands/store_console.h"
 #include "app/commands/student_viewings.h"
 #include "app/commands/tell_edges.h"
@@ -122,6 +123,7 @@ std::string erase_data(Console& console, const Config& config, const std::string
   Ledger ledger = open_ledger(options.path);
   std::string message =
       console.run(erase_student(console.session(), student, ledger, options.lost));
+  note_ledger(config, options.path, console.session().layout().store, LedgerHas::kMore);
   try {
     erase_viewings(config, issuer, StudentId(without_prefix(student.stored_id)));
   } catch (const std::exception& error) {
@@ -130,15 +132,24 @@ std::string erase_data(Console& console, const Config& config, const std::string
   return message;
 }
 
-std::string write_backup(Console& console, const std::string& path, LedgerOptions& options) {
+std::string write_backup(Console& console, const Config& config, const std::string& path,
+                         LedgerOptions& options) {
   Ledger ledger = open_ledger_for_backup(options.path, options.trouble);
   BackupFileWriter file(path);
+  std::string last_page;
   std::string message =
       console.run(back_up(console.session(), ledger, [&](const std::string& entries) {
-        file.append(entries);
+        file.append(last_page = entries);
         console.session().note_progress(EventLoop::now());  // A pipe's reader may take its time.
       }));
   file.finish();
+  BackupSummary summary;
+  summary.add(last_page);
+  if (summary.ledger_lines) {
+    note_ledger(config, options.path, console.session().layout().store, LedgerHas::kAllOfTheStore);
+  } else if (options.trouble.empty()) {
+    options.trouble = fmt::format("it is not at {}", options.path.string());
+  }
   if (path != kStandardStream) return message;
   std::cerr << message << '\n';
   return {};
@@ -161,7 +172,7 @@ std::string back_up(const Config& config, const std::string& target,
                     .string()
               : target;
   Console console(config);
-  std::string message = write_backup(console, path, options);
+  std::string message = write_backup(console, config, path, options);
   if (keep) rotate_backups(path, *keep);
   if (options.trouble.empty()) tell_director_of_backup(config);
   return message;
@@ -187,6 +198,8 @@ std::string restore(Console& console, const Config& config, const std::string& p
   BackupSummary summary;
   BackupFileReader file(path, [&](std::string_view entries) { summary.add(entries); });
   Ledger ledger = open_ledger(options.path);
+  if (!options.lost && summary.store && ledger.covers(*summary.store, summary.ledger_since))
+    require_current_ledger(config, ledger, *summary.store, find_layout(config).store);
   if (!summary.first_issuer) {
     summary.first_issuer = issuer_of_unmarked_backup(config, issuer);
   } else if (!issuer.empty()) {

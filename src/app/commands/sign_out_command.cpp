@@ -6,6 +6,7 @@
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 #include "app/commands/ledger_file.h"
+#include "app/commands/ledger_notes.h"
 #include "app/commands/store_console.h"
 #include "roles/store/sign_in_records.h"
 
@@ -21,7 +22,7 @@ Session::Command sign_out_for_good(Session& session, std::uint64_t student,
   try {
     Ledger ledger = open_ledger(path);
     if (ledger.covers(session.layout().store)) {
-      ledger.add_sign_out(student, all.at(student));
+      ledger.add_sign_outs({all});
       co_return "";
     }
   } catch (const std::exception& error) {
@@ -38,8 +39,12 @@ Command::Action define(CLI::App& app) {
     auth::check_name(*student);
     const Config settings = config();
     Console console(settings);
-    std::cerr << console.run(sign_out_for_good(console.session(), auth::name_of_student(*student),
-                                               ledger_path(settings)));
+    const std::filesystem::path ledger = ledger_path(settings);
+    const std::string to_do =
+        console.run(sign_out_for_good(console.session(), auth::name_of_student(*student), ledger));
+    std::cerr << to_do;
+    if (to_do.empty())
+      note_ledger(settings, ledger, console.session().layout().store, LedgerHas::kMore);
     // A platform gives `iat` in whole seconds, so its tokens of this second are void too.
     std::this_thread::sleep_for(1s);
     std::cout << fmt::format(

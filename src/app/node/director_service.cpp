@@ -1,5 +1,6 @@
 #include "adapters/auth/key_folder.h"
 #include "adapters/etcd/etcd_gateway.h"
+#include "app/commands/etcd_client.h"
 #include "app/node/last_backup.h"
 #include "app/node/node_identity.h"
 #include "app/node/service.h"

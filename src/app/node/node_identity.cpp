@@ -43,11 +43,4 @@ net::Tls make_viewer_tls(const Config& config, const NodeConfig& addresses) {
                                                              : nullptr;
 }
 
-net::Tls make_etcd_tls(const Config::Etcd& etcd) {
-  if (etcd.authority.empty()) return nullptr;
-  if (etcd.certificate.empty()) return net::make_client_tls(etcd.authority);
-  return net::make_identified_client_tls(etcd.authority,
-                                         net::identity_in(etcd.certificate, etcd.private_key));
-}
-
 }  // namespace convoy::node

@@ -11,7 +11,4 @@ net::Tls make_node_tls(const Config& config, const NodeConfig& addresses);
 // For an edge's viewer port: the configured certificate, or behind a proxy the node's own, or null.
 net::Tls make_viewer_tls(const Config& config, const NodeConfig& addresses);
 
-// Null if etcd speaks plain HTTP.
-net::Tls make_etcd_tls(const Config::Etcd& etcd);
-
 }  // namespace convoy::node

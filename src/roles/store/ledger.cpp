@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "protocol/positions/clock_epoch.h"
+#include "roles/store/sign_in_records.h"
 
 namespace convoy::store {
 namespace {
@@ -29,6 +30,8 @@ void Findings::add(const Entry& entry) {
   note_first_issuer(first_issuer, entry);
   if (student_of(entry.key) == kLedgerOfStore.student)
     ledger_since = ledger_since_in(decode_fact(entry.value));
+  if (student_of(entry.key) == key_of_sign_outs().student)
+    sign_outs = decode_fact(entry.value).value_or(Fact());
   const auto erasure = is_erasure(entry.key) ? decode_value(entry.value) : std::nullopt;
   if (!erasure) return;
   const WallTime latest = erasure->day == 0 ? kLatestEpoch : epoch_of_day(erasure->day + 1) - 1;
@@ -72,6 +75,7 @@ bool Ledger::take(std::string_view line) {
     stores_[id].insert(time);
     return !words.fail();
   }
+  marks_.push_back(name_of(line).first);
   if (kind == "signed-out") {
     sign_outs_.entries[id] = std::max(sign_outs_.entries[id], time);
     return !words.fail();
@@ -152,8 +156,14 @@ void Ledger::add(const Erasures& erasures, const Naming& naming, std::uint64_t m
   write(lines);
 }
 
-void Ledger::add_sign_out(std::uint64_t student, WallTime time) {
-  write({fmt::format("signed-out {} {:016x}", time, student)});
+void Ledger::add_sign_outs(const Fact& sign_outs) {
+  std::vector<std::string> lines;
+  for (const auto& [student, time] : sign_outs.entries) {
+    const auto known = sign_outs_.entries.find(student);
+    if (known == sign_outs_.entries.end() || known->second < time)
+      lines.push_back(fmt::format("signed-out {} {:016x}", time, student));
+  }
+  write(lines);
 }
 
 void Ledger::add_missing(Erasures erasures, const Naming& naming) {
@@ -187,6 +197,7 @@ Task<Scan> scan_store(Session& session, Ledger& ledger,
   if (since != 0 && !ledger.covers(store, since) && !replace_ledger) co_return found;
   try {
     ledger.add_missing(found.for_ledger, found.first_issuer);
+    ledger.add_sign_outs(found.sign_outs);
     since = ledger.cover(store, since, session.clock(session.now, kLedgerOfStore));
     const Fact covered{{{0, since}}};
     co_await session.ask(kLedgerOfStore, covered);

@@ -24,6 +24,7 @@ struct Findings {
 
   Erasures erasures;
   Erasures for_ledger;  // None is after the day of its writing, though its time may be.
+  Fact sign_outs;
   Naming first_issuer;
   WallTime ledger_since = 0;
 };
@@ -59,13 +60,16 @@ class Ledger {
   // The time of each student's latest, by the name that the store gives them.
   const Fact& sign_outs() const { return sign_outs_; }
   std::size_t lines() const { return lines_; }
+  // A hash of each line with an erasure or a sign-out, in order.
+  const std::vector<std::uint64_t>& marks() const { return marks_; }
   Erasures erasures_under(const Naming& naming) const;
   // How many it has, and the last one's date.
   std::string describe() const;
 
   // Each of these throws what `append` does.
   void add(const Erasures& erasures, const Naming& naming, std::uint64_t made_now_in = 0);
-  void add_sign_out(std::uint64_t student, WallTime time);
+  // Only those that are later than it has.
+  void add_sign_outs(const Fact& sign_outs);
   // Adds only those of a later day than it has. A store's times may be ahead of the clock.
   void add_missing(Erasures erasures, const Naming& naming);
   // Returns the store's kLedgerOfStore from now on.
@@ -82,11 +86,13 @@ class Ledger {
   std::map<std::uint64_t, std::size_t> first_lines_;  // Of each store.
   std::map<Naming, std::multimap<StudentId, Line>> erasures_;
   Fact sign_outs_;
+  std::vector<std::uint64_t> marks_;
   std::size_t lines_ = 0;
 };
 
-// Reads the whole store, and shows it to `take`. Then it gives the ledger the store's erasures, and
-// makes it the store's ledger, unless that is another. It requires that the session knows a layout.
+// Reads the whole store, and shows it to `take`. Then it gives the ledger the store's erasures and
+// sign-outs, and makes it the store's ledger, unless that is another. It requires that the session
+// knows a layout.
 struct Scan : Findings {
   Day first_day_kept = 0;
   std::string trouble;  // Why the ledger was not written.

@@ -5,7 +5,7 @@
 #include "adapters/auth/key_folder.h"
 #include "adapters/auth/tokens.h"
 #include "adapters/net/http.h"
-#include "app/node/node_identity.h"
+#include "app/commands/etcd_client.h"
 #include "base/core/editions.h"
 #include "protocol/routing/condition.h"
 
@@ -61,7 +61,7 @@ Address NodeProbe::address_of(const std::string& name) const {
 
 bool NodeProbe::is_ready(const std::string& name) const {
   if (!config_.nodes.contains(name))
-    return ask(address_of(name), "/health", {.tls = node::make_etcd_tls(config_.etcd)}).has_value();
+    return ask(address_of(name), "/health", {.tls = make_etcd_tls(config_.etcd)}).has_value();
   return ask(admin_address(config_.nodes.at(name)), "/readyz").has_value();
 }
 
@@ -76,7 +76,7 @@ bool NodeProbe::awaits_operator(const std::string& name) const {
 
 std::optional<json> NodeProbe::stats(const std::string& name) const {
   if (!config_.nodes.contains(name))
-    return etcd_stats(name, address_of(name), node::make_etcd_tls(config_.etcd));
+    return etcd_stats(name, address_of(name), make_etcd_tls(config_.etcd));
   const auto body = ask(admin_address(config_.nodes.at(name)), "/v1/stats",
                         {.headers = {{"authorization", "Bearer " + issue_admin_token(config_, 1h)}},
                          .tls = net::make_client_tls_trusting(

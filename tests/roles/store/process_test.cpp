@@ -63,6 +63,13 @@ class StoreProcesses : public ::testing::Test {
     cluster.stop(name);
   }
   fs::path data(const std::string& name) { return cluster.config().nodes.at(name).data; }
+  void lose_store() {
+    for (const std::string& name : founders) {
+      kill(name);
+      fs::remove_all(data(name));
+    }
+    cluster.start_all();
+  }
   Address start_spare() {
     const std::string name = cluster.add_node("store");
     cluster.start(name);
@@ -171,12 +178,25 @@ TEST_F(StoreProcesses, ASignOutAfterTheBackupOutlivesTheStore) {
   const fs::path file = folder.path() / "backup";
   EXPECT_THAT(positions({"backup", file}), HasSubstr("exit 0"));
   EXPECT_THAT(run({CONVOY_PROGRAM, "sign-out", "ada"}), HasSubstr("exit 0"));
-  for (const std::string& name : founders) {
-    kill(name);
-    fs::remove_all(data(name));
-  }
-  cluster.start_all();
+  lose_store();
   EXPECT_THAT(positions({"restore", file}), HasSubstr("exit 0"));
+  EXPECT_THAT(positions({"export", "ada"}), HasSubstr("signed_out"));
+}
+
+TEST_F(StoreProcesses, ABackupGivesTheLedgerTheSignOutsThatItLacks) {
+  const fs::path ledger = folder.path() / "elsewhere";
+  const auto beside_ledger = [&](const char* command, const char* file) {
+    EXPECT_THAT(positions({command, folder.path() / file, "--ledger", ledger}),
+                HasSubstr("exit 0"));
+  };
+  beside_ledger("backup", "monday");
+  EXPECT_THAT(run({CONVOY_PROGRAM, "sign-out", "ada"}), HasSubstr("ledger is not here"));
+  beside_ledger("backup", "tuesday");
+  const auto size = fs::file_size(ledger);
+  beside_ledger("backup", "wednesday");
+  EXPECT_EQ(fs::file_size(ledger), size);
+  lose_store();
+  beside_ledger("restore", "monday");
   EXPECT_THAT(positions({"export", "ada"}), HasSubstr("signed_out"));
 }
 
@@ -185,6 +205,19 @@ TEST_F(StoreProcesses, ABackupThatCannotBeginTheLedgerIsWrittenAndFails) {
   EXPECT_THAT(positions({"backup", file, "--ledger", folder.path() / "no-folder" / "ledger"}),
               HasSubstr("exit 3"));
   EXPECT_THAT(positions({"restore", file, "--without-ledger"}), HasSubstr("restored 5000"));
+}
+
+TEST_F(StoreProcesses, ABackupWhoseLedgerIsLostIsWrittenAndFails) {
+  const fs::path ledger = folder.path() / "kept";
+  const auto back_up = [&](const char* file) {
+    return positions({"backup", folder.path() / file, "--ledger", ledger});
+  };
+  EXPECT_THAT(back_up("monday"), HasSubstr("exit 0"));
+  fs::remove(ledger);
+  EXPECT_THAT(back_up("tuesday"), HasSubstr("exit 3"));
+  EXPECT_TRUE(fs::exists(folder.path() / "tuesday"));
+  positions({"erase", "nobody", "--issuer", "none", "--new-ledger", "--ledger", ledger});
+  EXPECT_THAT(back_up("wednesday"), HasSubstr("exit 0"));
 }
 
 TEST_F(StoreProcesses, ALedgerThatRootBeginsBelongsToTheOwnerOfItsFolder) {
