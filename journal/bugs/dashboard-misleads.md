@@ -1,15 +1,22 @@
-# The dashboard and the zones' outlook mislead
+# The dashboard misled in five ways
 
-**State:** open
-**Cost:** none
+**State:** partly fixed
+**Cost:** an edge that has been silent stays out of the totals for about 2 s more
 
-An independent tester (a model) saw these six in Chromium, at 69cf4110. No fix has been tried, and none has a test.
+An independent tester (a model) saw these in Chromium, at 69cf4110. A sixth, that the zones' outlook ignored `edge.capacity`, is the director's.
 
-| Name | Steps | Expected | Got |
-|---|---|---|---|
-| `outlook-ignores-capacity` | Three zones of one edge, `edge.capacity = 60`, and 150 viewers | That two edges admit 120 | "1.0% full" and room for 14,095, in `convoy status` too. The manual says to plan by that figure |
-| `lost-zone-is-green` | Kill every process of one zone | That it is down | It alone is a green "survived" |
-| `last-minute-forgets-silence` | Freeze the busiest edge for 12 s, and wake it | "unknown" for the rest of the minute, as documented | Rate and Resume are "fine" 1.2 s later |
-| `more-receivers-than-viewers` | With 150 viewers, freeze and wake all edges | At most 150 | The graph keeps a spike of about 290 |
-| `drained-tile-says-draining` | `convoy drain stream-2` | "drained", as `status` says | "draining 0/25" after 55 s. `undrain` answers only "stream-2 is unready" |
-| `dead-director-shows-old-outlook` | Kill the zone of the page's director | The figures' age, and where else to look | "TypeError: Failed to fetch", over an undated "4 of its 4 nodes are up" |
+| It showed | Cause | Fix |
+|---|---|---|
+| A dead zone as a green "survived" | The verdict says only what the others carry | With no node up it is `down`, in `convoy status` too |
+| "Fine" 1.2 s after a frozen edge woke | Only a present silence counted | The director's history keeps how many edges were unheard |
+| 290 receiving, of 150 viewers, after all edges woke | Handovers followed, and both edges counted each viewer | The new edge counts a stream once the old one's last report of it has lapsed |
+| A drained node as "draining", and `undrain` said "unready" | The node's own, older word went before the director's | The tile prefers "drained", and `undrain` waits for the node |
+| "TypeError: Failed to fetch" over undated figures | The page kept neither their time nor the other directors | It dates them, and links to the others |
+
+**A wrong guess.** The spike was first put down to players who had asked several frozen edges, so reports just after a silence are left out. Real nodes still showed 296, three seconds later.
+
+**Left.** The spike is now a dip. A viewer who is handed over is in no count of receivers or streams for about 1.5 s, so when all 150 moved at once, one point of the graph was 0.
+"Connected" counts both of their connections. If reports named the viewers who are arriving, the director could hold both figures steady. That was not tried.
+
+**Tests.** `web/test/browser/dashboard-faults.test.ts` has every row, with made-up answers for the zone and the second director.
+Also `Figures.AViewerWhoIsHandedOverCountsOnceTheOldEdgesReportHasLapsed`, which shows the dip, `ClusterHealth.TheHistoryKeepsWhenAnEdgeWasUnheard` and `ViewersWhoAskedTwoFrozenEdgesAreNotCountedTwiceWhenBothWake`.

@@ -38,6 +38,24 @@ TEST_F(Figures, VictimsWhoWaitForASlotAreOnNoStreamAndWereInterruptedOnce) {
   EXPECT_GT(edge->stats().detached, 2 * victims);
 }
 
+TEST_F(Figures, AViewerWhoIsHandedOverCountsOnceTheOldEdgesReportHasLapsed) {
+  start();
+  const Client& client = connect({.lecture = 7,
+                                  .frame = 500,
+                                  .reason = wire::PlayReason::kHandover,
+                                  .viewing = 5,
+                                  .stream = 9,
+                                  .due_in = 1s});
+  const auto receiving_after = [&](Duration wait) {
+    world.run_for(wait);
+    return summarise_load({}, edge->report(0), edge->sample_streams(edge_host.now())).receiving;
+  };
+  EXPECT_EQ(receiving_after(500ms), 0U);
+  EXPECT_EQ(client.told<wire::Admitted>().size(), 1U);
+  EXPECT_EQ(receiving_after(1500ms), 0U);
+  EXPECT_EQ(receiving_after(1s), 1U);
+}
+
 TEST_F(Figures, ALectureThatDoesNotExistIsNoRefusalOfTheClusters) {
   start();
   const Client& client = connect({.lecture = 99'999, .frame = 0});
