@@ -28,9 +28,11 @@ function tell(word: Word): void {
   channel?.postMessage(word);
 }
 
+/** The page lives on until its edge sends the next, which a silent one never does. */
 function endPage(): void {
   ending.abort();
   document.body.hidden = true;
+  for (const player of document.querySelectorAll("convoy-player")) player.remove();
 }
 
 /** In every tab of this browser, and every page of their history. */

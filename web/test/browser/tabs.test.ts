@@ -5,7 +5,7 @@ import type { BrowserContext, Page } from "playwright-core";
 import { studentOf } from "../../player/claims.js";
 import { Cluster } from "./cluster.js";
 import { CachingTab } from "./history.js";
-import { chromiumOnly, launchBrowser, PATIENCE_MS } from "./viewer.js";
+import { chromiumOnly, launchBrowser, PATIENCE_MS, until } from "./viewer.js";
 
 const SIGNED_OUT = /^(Open this page from your course|This link leads to)/;
 
@@ -75,6 +75,20 @@ test("the next student's sign-in ends the last one's in every tab", async (t) =>
   await expectNobody(open);
   await left.goBack();
   await expectNobody(left);
+});
+
+test("Sign out stops the lecture, though the page's edge never sends the next page", async (t) => {
+  const page = await openTab(await newDevice(t), await linkFor("eve"));
+  await page.locator("#start").click();
+  await until(page, `document.querySelector("convoy-player").currentTime > 1`);
+  // A browser stays on its page after this answer, as it does while there is none.
+  await page.route(
+    ({ pathname }) => pathname === "/",
+    (route) => route.fulfill({ status: 204 }),
+  );
+  await page.evaluate(`window.last = document.querySelector("convoy-player");
+    document.querySelector("#sign-out").click()`);
+  assert(await page.evaluate("last.paused && !last.session"));
 });
 
 test("the cookie signs nobody in, and a tab that is restored without it is signed out", async (t) => {
