@@ -1,7 +1,7 @@
 import type { DetailedError } from "tus-js-client";
 import { delay } from "../player/api.js";
 import { type Client, Refusal } from "./client.js";
-import { crc32 } from "./crc32.js";
+import { SteadyFile } from "./steady-file.js";
 
 const CHUNK_BYTES = 64 << 20;
 const RETRY_MS = 2000;
@@ -28,12 +28,15 @@ export class Transfer {
   /** Names the request that makes its upload, whose answer may be lost. */
   private readonly key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   private readonly cancelled = new AbortController();
+  private readonly source: SteadyFile;
 
   constructor(
     private readonly client: Client,
     readonly file: File,
     private readonly onChange: () => void,
-  ) {}
+  ) {
+    this.source = new SteadyFile(file);
+  }
 
   cancel(): void {
     this.cancelled.abort();
@@ -52,9 +55,8 @@ export class Transfer {
         [this.id, this.sent, this.checked] = [begun[++tried], 0, 0];
         continue;
       }
+      if (refusal.code === "other_file") throw new Refusal("file_changed");
       if (!["unavailable", "conflict"].includes(refusal.code)) throw refusal;
-      // To tus, a file that has changed since it was chosen looks like a lost connection.
-      await this.read(0, 1);
       this.interrupted = true;
       this.onChange();
       this.client.passOver(endpoint);
@@ -62,12 +64,12 @@ export class Transfer {
     }
   }
 
-  private async read(from: number, length: number): Promise<Uint8Array> {
-    try {
-      return new Uint8Array(await this.file.slice(from, from + length).arrayBuffer());
-    } catch {
-      throw new Refusal("file_changed");
-    }
+  /** The last one makes the upload a lecture, so all must prove to be of one file first. */
+  private async chunk(from: number, to: number): Promise<{ value: Blob; done: boolean }> {
+    const value = new Blob([(await this.source.read(from, to)).bytes]);
+    const done = to === this.file.size;
+    if (done) await this.source.confirm(this.cancelled.signal);
+    return { value, done };
   }
 
   private async checkUpTo(offset: number): Promise<void> {
@@ -75,8 +77,8 @@ export class Transfer {
       const fields = { part: String(this.checked) };
       const answer = await this.client.ask("GET", `uploads/${this.id}`, fields);
       const part = JSON.parse(answer) as { length: number; crc32: number };
-      if (crc32(await this.read(this.checked, part.length)) !== part.crc32)
-        throw new Refusal("other_file");
+      const { crc } = await this.source.read(this.checked, this.checked + part.length);
+      if (crc !== part.crc32) throw new Refusal("other_file");
       [this.sent, this.interrupted] = [(this.checked += part.length), false];
       this.onChange();
     }
@@ -100,6 +102,14 @@ export class Transfer {
         watchdog = window.setTimeout(() => end(new Refusal("unavailable")), STALLED_MS);
         this.onChange();
       };
+      // Checks take as long as the file is large, and their requests have their own time limit.
+      const unwatched = async <Result>(work: Promise<Result>): Promise<Result> => {
+        clearTimeout(watchdog);
+        const result = await work;
+        this.cancelled.signal.throwIfAborted();
+        alive();
+        return result;
+      };
       const upload = new tus.Upload(file, {
         ...(this.id ? { uploadUrl: `${endpoint}/${this.id}` } : { endpoint }),
         headers: client.headers,
@@ -111,6 +121,14 @@ export class Transfer {
           key: this.key,
         },
         chunkSize: CHUNK_BYTES,
+        fileReader: {
+          openFile: () =>
+            Promise.resolve({
+              size: file.size,
+              slice: (from, to) => unwatched(this.chunk(from, to)),
+              close: () => undefined,
+            }),
+        },
         retryDelays: null,
         storeFingerprintForResuming: false,
         onUploadUrlAvailable: () => (this.id = upload.url!.split("/").at(-1)),
@@ -118,12 +136,7 @@ export class Transfer {
           if (over || response.getStatus() >= 300) return;
           const offset = Number(response.getHeader("Upload-Offset"));
           if (request.getMethod() === "PATCH") this.checked = offset;
-          if (request.getMethod() !== "HEAD") return;
-          // The check's requests have their own time limit.
-          clearTimeout(watchdog);
-          await this.checkUpTo(offset);
-          this.cancelled.signal.throwIfAborted();
-          alive();
+          if (request.getMethod() === "HEAD") await unwatched(this.checkUpTo(offset));
         },
         onProgress: (sent) => {
           [this.sent, this.interrupted] = [sent, false];

@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { readdir, readFile } from "node:fs/promises";
+import { readdir, readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { cluster, courseWith, holdUp, manage, overviewOf, press, tokenFor } from "./teacher.js";
+import { launchFirefox, PATIENCE_MS, until } from "./viewer.js";
 
 const named = (name: string, buffer: Buffer) => ({ name, mimeType: "video/mp4", buffer });
 const record = (): Promise<string> => cluster.record(1, "-c:a aac");
@@ -58,6 +59,42 @@ for (const same of [true, false]) {
     assert.equal((await sending).headers()["upload-offset"], String(same ? stored : 0));
     await page.locator("#lectures li").waitFor();
     assert((await originalIn(course)).equals(bytes));
+  });
+}
+
+for (const [when, method, size] of [
+  ["before its first byte is sent", "POST", 1 << 20],
+  ["in a part that has been sent", "PATCH", 65 << 20],
+] as const) {
+  test(`Firefox completes no upload of a file that changes ${when}`, async (t) => {
+    const course = await courseWith();
+    const [file, bytes] = [cluster.path(`${course}.mp4`), Buffer.alloc(size)];
+    await writeFile(file, bytes);
+    const firefox = await launchFirefox();
+    t.after(() => firefox.close());
+    const page = await firefox.newPage();
+    page.setDefaultTimeout(PATIENCE_MS);
+    await page.goto(`${cluster.origin}/studio.html#token=${await tokenFor(course)}`);
+    await page.locator("#course").waitFor();
+    // The page hears the first answer to that method only at goOn().
+    await page.evaluate(`{
+      const { open } = XMLHttpRequest.prototype;
+      XMLHttpRequest.prototype.open = function (method, ...rest) {
+        open.call(this, method, ...rest);
+        if (method !== "${method}" || window.goOn) return;
+        this.addEventListener("load", (event) => {
+          event.stopImmediatePropagation();
+          window.goOn = () => this.onload();
+        });
+      };
+    } undefined`);
+    await page.setInputFiles("#file", file);
+    await until(page, "'goOn' in window");
+    bytes[size / 2] = 1;
+    await writeFile(file, method === "POST" ? [Buffer.from("longer"), bytes] : bytes);
+    await page.evaluate("goOn()");
+    assert.match(await page.locator("#uploads .failed .state").innerText(), /file has changed/);
+    assert.equal((await overviewOf(course)).uploads[0]!.state, "receiving");
   });
 }
 
