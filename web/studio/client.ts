@@ -160,7 +160,17 @@ export class Client {
       caption_tracks.some((track) => track.language === language);
     // A description does not show that a track was replaced.
     const old = has(seen) ? this.afterOwnChanges(seen) : await this.stillHaving(has, seen);
-    return this.change(file ? "PUT" : "DELETE", old, "/captions", { language }, file);
+    const now = JSON.parse(await this.ask("GET", `studio/lectures/${old.id}`)) as Lecture;
+    const changed = await this.change(
+      file ? "PUT" : "DELETE",
+      old,
+      "/captions",
+      { language },
+      file,
+    );
+    // It also succeeds if a colleague has done the same, and they may have done more.
+    if (now.revision !== old.revision) this.successors.delete(`${old.id} ${old.revision}`);
+    return changed;
   }
 
   private async stillHaving(

@@ -88,6 +88,8 @@ function onSubmit(form: string, press: () => void): void {
 export class Editor {
   private lecture!: Lecture;
   private forms!: Forms;
+  /** By language, the lecture in which a track was first shown. No later one shows a replacement. */
+  private trackBases = new Map<string, Lecture>();
   private readonly figures: Figures;
   private readonly preview: Preview;
 
@@ -130,6 +132,7 @@ export class Editor {
 
   open(lecture: Lecture): void {
     this.forms = formsOf(lecture);
+    this.trackBases.clear();
     this.take(lecture);
     const owned = lecture.owner === this.page.client.course;
     for (const each of document.querySelectorAll<HTMLElement>(".owned")) each.hidden = !owned;
@@ -166,6 +169,9 @@ export class Editor {
 
   private take(lecture: Lecture): void {
     this.lecture = lecture;
+    this.trackBases = new Map(
+      lecture.caption_tracks.map(({ language }) => [language, this.basisOfTrack(language)]),
+    );
     setText(part("#editor h2"), lecture.title);
     part("#untrim").hidden = !lecture.trim;
     showList(
@@ -173,16 +179,20 @@ export class Editor {
       lecture.caption_tracks,
       ({ language }) => language,
       (row, { language }) => {
-        const name = nameOfLanguage(language);
+        const [name, basis] = [nameOfLanguage(language), this.basisOfTrack(language)];
         setText(part(".name", row), name);
         part(".download", row).onclick = () =>
           this.page.act(() => this.downloadCaptions(lecture, language), lecture.title);
         part(".delete", row).onclick = () =>
           askFirst(WORDS.deleteCaptions(name), WORDS.discard, () =>
-            this.changeCaptions(lecture, language),
+            this.changeCaptions(basis, language),
           );
       },
     );
+  }
+
+  private basisOfTrack(language: string): Lecture {
+    return this.trackBases.get(language) ?? this.lecture;
   }
 
   private showRecording(): void {
@@ -250,8 +260,8 @@ export class Editor {
   }
 
   private addCaptions(): void {
-    const { lecture } = this;
     const language = readLanguage(field("language").value.trim());
+    const lecture = this.basisOfTrack(language);
     const file = field("captions").files![0]!;
     const add = (): void => this.changeCaptions(lecture, language, file);
     if (!lecture.caption_tracks.some((track) => track.language === language)) return add();

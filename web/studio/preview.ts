@@ -8,14 +8,20 @@ const LOOK_MS = 250;
 
 /** The editor's player. */
 export class Preview {
-  /** The last that it showed. */
-  frame = 0;
+  private painted = 0;
   private lecture?: Lecture;
 
-  constructor(private readonly client: Client) {}
+  constructor(private readonly client: Client) {
+    client.signedOut.addEventListener("abort", () => this.close());
+  }
+
+  /** The last that it showed. HLS raises no event for each. */
+  get frame(): number {
+    return part("#stage").querySelector("convoy-player")?.plain?.position ?? this.painted;
+  }
 
   open(lecture: Lecture, frame = lecture.trim?.first ?? 0): void {
-    [this.lecture, this.frame] = [lecture, frame];
+    [this.lecture, this.painted] = [lecture, frame];
     const player = document.createElement("convoy-player");
     const attributes = {
       lecture: String(lecture.id),
@@ -26,7 +32,7 @@ export class Preview {
     for (const [name, value] of Object.entries(attributes)) player.setAttribute(name, value);
     player.addEventListener(
       "frame",
-      (event) => (this.frame = (event as CustomEvent<number>).detail),
+      (event) => (this.painted = (event as CustomEvent<number>).detail),
     );
     part("#stage").replaceChildren(player);
   }

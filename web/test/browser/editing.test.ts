@@ -5,8 +5,9 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import type { ConvoyPlayer } from "../../player/player.js";
 import { type Lecture, UNSCHEDULED } from "../../studio/client.js";
-import { assertAccessible } from "./study.js";
+import { allowDownloads, assertAccessible } from "./study.js";
 import { cluster, courseWith, edit, holdUp, manage, overviewOf, press } from "./teacher.js";
+import { until } from "./viewer.js";
 
 const BACK = "← All lectures";
 
@@ -77,6 +78,45 @@ test("an editor that was left open overwrites nothing of a colleague's", async (
   await press(ada, "Save", "Saved.");
   await press(ada, "Save chapters", "changed meanwhile");
   assert.equal(await ada.inputValue("[name=chapters]"), "0:02 Routers");
+});
+
+test("a save of its own lets no editor replace or delete a colleague's newer captions", async (t) => {
+  const course = await courseWith("Words");
+  const tom = await manage(t, course, "tom");
+  await edit(tom, "Words");
+  for (const language of ["en", "es"]) {
+    await addCaptions(tom, language, "Automatic");
+    await tom.locator(`#tracks [data-row=${language}]`).waitFor();
+  }
+  const ada = await manage(t, course, "ada");
+  await edit(ada, "Words");
+  await addCaptions(tom, "en", "Tom's");
+  await press(tom, "Replace", "Saved.");
+  for (const page of [tom, ada]) {
+    await page.click("#tracks [data-row=es] .delete");
+    await press(page, "Delete", "Saved.");
+  }
+  await type(ada, "title", "Better words");
+  await press(ada, "Save", "Saved.");
+  const before = await lectureOf(course);
+  await addCaptions(ada, "en", "Ada's");
+  await press(ada, "Replace", "changed meanwhile");
+  await ada.click("#tracks .delete");
+  await press(ada, "Delete", "changed meanwhile");
+  assert.deepEqual(await lectureOf(course), before);
+});
+
+test("the buttons that take the preview's time do so on HLS too", async (t) => {
+  const course = await courseWith("Plain");
+  await allowDownloads(cluster, (await lectureOf(course)).id);
+  const page = await manage(t, course);
+  await page.evaluate("delete window.VideoDecoder");
+  await edit(page, "Plain");
+  const video = `document.querySelector("convoy-player").shadowRoot?.querySelector("#plain")`;
+  await until(page, `${video}?.readyState > 1`);
+  await page.evaluate(`(${video}).currentTime = 3`);
+  await page.click("#first-here");
+  assert.equal(await page.inputValue("[name=first]"), "0:03");
 });
 
 test("an editor that opens while the list's Release is under way can hide the lecture", async (t) => {
