@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -49,6 +50,7 @@ BackupFileWriter::BackupFileWriter(fs::path path) : path_(std::move(path)), chec
     partial_path_ =
         fmt::format("{}.{:08x}.partial", require_unused(path_).string(), std::random_device()());
     file_.emplace(partial_path_, O_WRONLY | O_CREAT | O_EXCL);
+    file_->lock(LOCK_EX);
     // It says who watched what.
     fs::permissions(partial_path_, fs::perms::owner_read | fs::perms::owner_write);
   } else if (::isatty(STDOUT_FILENO) != 0) {

@@ -1,14 +1,26 @@
 #include "adapters/backups/rotation.h"
 
+#include <fcntl.h>
 #include <fmt/chrono.h>
+#include <sys/file.h>
 
 #include <set>
 
 #include "adapters/backups/backup_file.h"
+#include "base/core/file.h"
 
 namespace convoy::store {
+namespace {
 
 namespace fs = std::filesystem;
+
+bool is_abandoned(const fs::path& partial) try {
+  return File(partial, O_RDONLY).lock(LOCK_SH | LOCK_NB);
+} catch (const std::system_error&) {
+  return false;  // It has just been finished, or is another user's.
+}
+
+}  // namespace
 
 fs::path dated_backup(const fs::path& folder, std::uint64_t store,
                       std::chrono::system_clock::time_point time) {
@@ -30,6 +42,11 @@ void rotate_backups(const fs::path& newest, std::size_t keep) {
   for (const fs::path& file : fs::directory_iterator(newest.parent_path())) {
     if (file.filename() != newest.filename() && undated(file) == undated(newest))
       others.insert(file);
+    // Its writer was killed, and it would keep erased students for good.
+    if (file.extension() == ".partial" && undated(file.stem().stem()) == undated(newest) &&
+        is_abandoned(file)) {
+      fs::remove(file);
+    }
   }
   while (!others.empty() && others.size() >= keep)
     fs::remove(others.extract(others.begin()).value());
