@@ -1,20 +1,16 @@
-# With one of three replicas dead, a restart of another stops the shard
+# With one of three replicas dead, an orderly restart of another stopped the shard
 
-**State:** open
-**Cost:** none
+**State:** fixed for an orderly stop. [A crash has no fix](K9.md)
+**Cost:** one of three stops voting at SIGTERM, 1.5 s before it exits
 
-An independent tester (a model) found it, and wrote this account. A second tester checked [the argument](K9.md) against a fix. It holds for a crash beside a silent peer, but not for this orderly stop, whose fix is only not built.
+An independent tester (a model) found it. One replica was killed. Another got SIGTERM and started again on its sound disk, and "continue" was still refused after 30 s.
 
-**Trigger.** One replica is killed. Another gets SIGTERM, and starts again on its sound disk.
+**Cause.** The one that restarted could not know that its disk still had the writes which it shared only with the dead one.
 
-**Expected.** Two of three serve.
+**Fix.** At SIGTERM it stops voting, and asks one serving peer, its *heir*, to copy all that it holds. The heir remembers that, in memory alone, and tells the next incarnation that it hears of. That one then needs no other peer.
 
-**Got.** "Continue" is still refused after 30 s.
+[The first attempt lost saves](stale-heir-loses-saves.md), as both peers were heirs. With one, every start that serves has made itself known to the heir: it used either the heir or both peers. So no run can come between unnoticed.
 
-**Runs.** 3 of 3. The control passes: none is killed.
+It waits for both peers as before if the heir has restarted, if copying took longer than the 1.5 s, if its own disk is lost, if a vote on the layout was open, or if the shard has yet to agree on a retention period.
 
-**Cause.** journal/bugs/K9.md.
-
-**How ordinary.** One failure and one restart, with three replicas.
-
-**Test.** `tests/open_bugs/cluster/K44-restart-beside-dead-replica-stops-saving`, which is expected to fail.
+**Tests.** The three of `OrderlyStop`. `Storm.NoCutLogHungDiskOrOrderlyStopLosesAPosition` draws such stops beside old disks, and catches an heir that does not copy.

@@ -23,13 +23,13 @@ So no rule mends this for a crash, and keeps 1 and 2.
 
 ## What would narrow it
 
-| Option | Why it was not built |
+| Option | Its flaw |
 |---|---|
 | Trust a disk that looks sound | It gives up 2, and so right answers |
 | A and B agree to shut a silent C out, and A copies all that B holds | It gives up 1: if A dies as C returns, B and C have no quorum |
 | The same, only when C's address refuses calls | Sound, and C would most likely need both peers anyway. It does nothing for a machine that is off |
 | On an orderly stop, B stops voting and waits until A holds all that it does | Sound. It does nothing for a crash |
 
-The last two are new protocols for part of the cases. The last was built and taken out again, as [it lost acknowledged saves](stale-heir-loses-saves.md).
+The last two are new protocols for part of the cases. The last [is built](K44-restart-beside-dead-replica-stops-saving.md).
 
 **Test.** `FiveReplicas.AShardWithADeadReplicaSavesOnWhenASecondRestartsUnlessItHasOnlyThree`.

@@ -11,6 +11,6 @@ An independent tester (a model) found it. With a log cut, deleted or given a wro
 
 An unsynced receipt would cost nothing, but after a power cut it is up to 30 s old, and those are the very writes in question. Syncing the files in turn [proved too slow](receipt-halves-bearable-sync-time.md).
 
-**Test.** `Soundness.ALogThatWasCutIsNoticed`, `ARecordWhoseLengthGrewIsNoticed` and the two of a missing log, which failed without the fix. The simulated disk has no log, so seeded faults do not draw this.
+**Test.** `Soundness.ALogThatWasCutIsNoticed`, `ARecordWhoseLengthGrewIsNoticed` and the two of a missing log, which failed without the fix. Seeded faults cut logs too, and lose saves if that goes unnoticed. They take the noticing as given, as the simulated disk has no files.
 
 The script and its control exit 0.

@@ -37,8 +37,9 @@ class StoreService final : public Service {
     condition.voters = stats.voters;
   }
 
-  // It has nothing to move, and stays only to tell the director why it goes.
+  // The shortest drain is enough to tell the director why it goes, and for a peer to copy it.
   bool begin_drain() override {
+    replica_.prepare_to_stop();
     member_.drain_self();
     return leaving_ = true;
   }

@@ -21,6 +21,9 @@ enum class Bug : std::uint8_t {
   kCopyEmptyPeers,
   kTrustNewcomers,
   kBelieveClockJumps,
+  kInheritUncopied,
+  kAwaitHungDisks,
+  kTrustCutLogs,
 };
 
 #ifdef CONVOY_PLANTED_BUGS

@@ -206,7 +206,7 @@ Time Replica::advance_peers(Time now, Seat own) {
   for (const auto& peer : peers_) {
     if (peer) next = std::min(next, peer->advance(now, caught_up_));
   }
-  if (!caught_up_) catch_up(now, own);
+  if (!caught_up_ && !stopping_) catch_up(now, own);
   return next;
 }
 
@@ -257,10 +257,11 @@ void Replica::catch_up(Time now, Seat own) {
   }
   const Seats excused = keeper_.is_source_as(member_) ? peers_where(&Follower::is_refused) : empty;
   const Seats awaited = (voters_of(shard) & ~level & ~excused).reset(own.index);
-  const bool enough =
-      is_quorum(shard, serving) || planted(Bug::kSkipCatchUp) ||
-      (awaited.none() && is_enough_to_copy(shard, Seats(level).set(own.index), serving) &&
-       unheard_newcomers(own).empty());
+  const bool has_every_vote =
+      is_enough_to_copy(shard, Seats(level).set(own.index), serving) ||
+      (shard.size() == kFewestReplicas && peers_where(&Follower::level_with_heir).any());
+  const bool enough = is_quorum(shard, serving) || planted(Bug::kSkipCatchUp) ||
+                      (awaited.none() && has_every_vote && unheard_newcomers(own).empty());
   if (!enough && now >= next_complaint_) {
     next_complaint_ = now + kComplaintPeriod;
     if (const std::vector<Address> unheard = unheard_newcomers(own); !unheard.empty()) {
@@ -355,7 +356,7 @@ void Replica::look_for_members(Time now, Seat own) {
     for (const Member& member : shard) {
       if (member == member_) continue;
       if (caller_.seen(member.address).link == 0) caller_.probe(now, member.address);
-      caller_.insist(now, member.address);
+      if (!planted(Bug::kAwaitHungDisks)) caller_.insist(now, member.address);
     }
   }
   for (const Address& address : unheard_newcomers(own)) caller_.probe(now, address);

@@ -35,6 +35,8 @@ class Replica final : public LinkHandler, public Actor {
   Replica(Network& network, Disk& disk, ReplicaSettings settings, std::uint64_t entropy);
 
   ReplicaStats stats() const;
+  // The process will end in a second or so. In a shard of three it stops voting at once.
+  void prepare_to_stop(Time now);
 
   Time poll(Time now) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
@@ -109,6 +111,10 @@ class Replica final : public LinkHandler, public Actor {
   void join_store(Time now);
   Task<> empty_once_succeeded(Time now);
 
+  // An orderly stop: replica_stopping.cpp.
+  Task<> bequeath(Time now, Seat own);
+  void inherit(Time now, const Ticket& ticket, const pb::Bequest& bequest);
+
   Network& network_;
   Disk& disk_;
   ReplicaSettings settings_;
@@ -143,6 +149,8 @@ class Replica final : public LinkHandler, public Actor {
   int rounds_of_chores_ = 0;  // How many contact periods they have taken so far.
   int rounds_undecided_ = 0;
   Task<> voting_;
+  bool stopping_ = false;  // It never votes again.
+  Task<> bequeathing_;
   Slot next_sweep_ = 0;
   Task<> seeking_;  // A layout, or its successor.
   int rounds_all_new_ = 0;

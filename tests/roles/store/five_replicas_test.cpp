@@ -63,6 +63,11 @@ class Shard : public StoreCluster {
     node(address).disk().contents = std::move(contents);
     node(address).start();
   }
+  void stop_in_order(const Address& address) {
+    node(address).prepare_to_stop();
+    world.run_for(1500ms);
+    node(address).stop();
+  }
   bool saves(std::uint64_t sequence) {
     return write_many(kKeys, sequence) == kKeys && read_many(kKeys, sequence) == kKeys;
   }
@@ -93,6 +98,62 @@ TEST(FiveReplicas, AShardWithADeadReplicaSavesOnWhenASecondRestartsUnlessItHasOn
     EXPECT_EQ(shard.saves(3), replicas == 5);
     EXPECT_EQ(shard.run_until_ready({"b0"}, 60s), replicas == 5);
     EXPECT_EQ(shard.saves(4), replicas == 5);
+  }
+}
+
+TEST(OrderlyStop, LetsTwoOfThreeServeWithWhatOnlyTheDeadOneSharedAndAnOldDiskLacks) {
+  for (const Day retention_days : {0, 30}) {
+    Shard shard(3);
+    for (auto& [name, node] : shard.nodes) {
+      node.today = 20'000;
+      node.retention_days = retention_days;
+      node.start();
+    }
+    shard.world.run_for(5s);
+    const auto old = shard.node("b0").disk().contents;
+    shard.world.isolate("a0");
+    ASSERT_TRUE(shard.saves(2));
+    shard.stop({"c0"});
+    shard.world.heal_all();
+    shard.stop_in_order("b0");
+    shard.give_disk("b0", old);
+    ASSERT_TRUE(shard.run_until_ready({"b0"}));
+    EXPECT_EQ(shard.read_many(kKeys, 2), kKeys);
+    shard.stop_in_order("a0");
+    shard.start({"a0"});
+    ASSERT_TRUE(shard.run_until_ready({"a0"}));
+    shard.world.run_for(200ms);
+    EXPECT_TRUE(shard.saves(3));
+  }
+}
+
+TEST(OrderlyStop, NoPeerThatMissedTheNextRunSpeaksForALaterOne) {
+  int served_without_one = 0;
+  for (const auto& [away, other] : {std::pair("a0", "c0"), std::pair("c0", "a0")}) {
+    Shard shard(3);
+    shard.stop_in_order("b0");
+    const auto old = shard.node("b0").disk().contents;
+    shard.world.isolate(away);
+    shard.start({"b0"});
+    if (!shard.run_until_ready({"b0"}, 10s)) continue;
+    ++served_without_one;
+    ASSERT_TRUE(shard.saves(2));
+    shard.stop({other, "b0"});
+    shard.world.run_for(60s);
+    shard.world.heal_all();
+    shard.give_disk("b0", old);
+    EXPECT_FALSE(shard.run_until_ready({"b0"}, 30s));
+  }
+  EXPECT_EQ(served_without_one, 1);
+}
+
+TEST(OrderlyStop, CoversNoCrashAfterIt) {
+  Shard shard(3);
+  shard.stop({"c0"});
+  shard.stop_in_order("b0");
+  for (const bool serves : {true, false}) {
+    shard.start({"b0"});
+    EXPECT_EQ(shard.run_until_ready({"b0"}, 30s), serves);
   }
 }
 

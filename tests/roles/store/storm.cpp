@@ -8,6 +8,7 @@
 #include "roles/store/history.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/operator.h"
+#include "roles/store/planted_bugs.h"
 #include "roles/store/storm_students.h"
 
 namespace convoy::testing {
@@ -58,14 +59,16 @@ class Storm {
   }
 
   StormResult run() {
-    repeat(8ms, [this] { workload_ == Workload::kRecords ? issue_operation() : students_.act(); });
+    repeat(8ms, [this] { writes_records() ? issue_operation() : students_.act(); });
     repeat(random_between(random(), 60ms, 400ms), [this] { inject_fault(); });
     if (steps_clocks()) repeat(700ms, [this] { step_clocks(); });
+    if (has_rare_faults()) repeat(500ms, [this] { inject_rare_fault(); });
     while (world().now() < end_) step();
     world().run_for(3s);
     const Time limit = world().now() + 60s;
     while (!settled() && world().now() < limit) step();
     if (!settled()) result_.violations.push_back("the store did not settle:" + phases());
+    if (has_rare_faults()) restart_beside_hung_disk();
     read_everything();
     for (const auto& found : {history_.violations(), students_.violations()}) {
       result_.violations.insert(result_.violations.end(), found.begin(), found.end());
@@ -118,6 +121,8 @@ class Storm {
   }
 
   bool steps_clocks() const { return workload_ == Workload::kPlacesUnderClockSteps; }
+  bool has_rare_faults() const { return workload_ == Workload::kRecordsUnderRareFaults; }
+  bool writes_records() const { return workload_ == Workload::kRecords || has_rare_faults(); }
 
   void add_node(const Address& address) {
     SimulatedStoreNode& node = cluster_.node(address);
@@ -223,6 +228,57 @@ class Storm {
     }
   }
 
+  void inject_rare_fault() {
+    const std::size_t group = below(groups_.size());
+    const Address& address = groups_[group][below(groups_[group].size())];
+    if (chance(4)) return hang(cluster_.node(address), 8s);
+    chance(2) ? ambush(group) : stop_in_order(group, address);
+  }
+
+  // Every call that begins in the next while takes a good part of `length`.
+  void hang(SimulatedStoreNode& node, Duration length) {
+    node.disk().latency = length;
+    later([&node] { node.disk().latency = 2ms; });
+  }
+
+  // One peer has missed its last writes, and another fails as it stops.
+  void stop_in_order(std::size_t group, const Address& address) {
+    SimulatedStoreNode& node = cluster_.node(address);
+    std::vector<Address> peers = groups_[group];
+    std::erase(peers, address);
+    if (chance(2)) std::ranges::reverse(peers);
+    for (const Client& client : clients_) cut(client.host.address(), peers.front());
+    snapshots_[address] = {node.disk().contents};
+    later([=, this, &node] {
+      crash(cluster_.node(peers.back()));
+      node.prepare_to_stop();
+      world().at(world().now() + random_between(random(), 0s, 50ms), [=, this, &node] {
+        node.start();
+        lose_disk(group, address);
+      });
+    });
+  }
+
+  // Four of five need no answer from the fifth.
+  void restart_beside_hung_disk() {
+    std::vector<Address> others = addresses_of(layouts_.rbegin()->second.shards.front());
+    if (others.size() != store::kMostReplicas) return;
+    SimulatedStoreNode& hung = cluster_.node(others[below(others.size())]);
+    std::erase(others, hung.host().address());
+    world().run_for(10s);
+    hung.disk().latency = 24h;
+    for (const Address& address : others) {
+      if (!chance(4)) crash(cluster_.node(address));
+    }
+    const bool may_wait = std::ranges::any_of(lost_.front(), [this](const auto& each) {
+      return !cluster_.node(each.first).disk().contents.damage.empty();
+    });
+    if (!cluster_.run_until_ready(others, 20s) && !may_wait)
+      result_.violations.push_back("replicas did not serve after a disk hung:" + phases());
+    hung.disk().latency = 2ms;
+    hung.start();
+  }
+
   // For a moment writes reach a bare quorum. Then that fails, and the others return.
   void ambush(std::size_t group) {
     std::vector<Address> members = groups_[group];
@@ -232,12 +288,18 @@ class Storm {
     }
     const std::size_t absent = members.size() / 2;
     for (std::size_t index = 0; index < absent; ++index) cluster_.node(members[index]).stop();
+    std::vector<SimulatedDisk::Contents> before;
+    if (has_rare_faults() && chance(2)) {
+      for (const Address& member : members) before.push_back(cluster_.node(member).disk().contents);
+    }
     world().at(world().now() + random_between(random(), 20ms, 150ms), [=, this] {
       for (std::size_t index = 0; index < members.size(); ++index) {
         SimulatedStoreNode& node = cluster_.node(members[index]);
         if (index < absent && !node.running()) node.start();
         if (index == absent) crash(node);
-        if (index > absent) lose_disk(group, members[index]);
+        if (index <= absent) continue;
+        before.empty() ? lose_disk(group, members[index])
+                       : cut_log(group, members[index], before[index]);
       }
     });
   }
@@ -263,6 +325,22 @@ class Storm {
     ++result_.disks_lost;
     if (chance(2)) return node.start();
     crash(node);
+  }
+
+  // The disk loses its latest writes, and knows it by its receipt.
+  void cut_log(std::size_t group, const Address& address, SimulatedDisk::Contents left) {
+    if (!may_lose_disk(group, address)) return;
+    lost_[group][address] = Loss::kKnown;
+    ++result_.disks_damaged;
+    SimulatedStoreNode& node = cluster_.node(address);
+    node.stop();
+    if (!store::planted(store::Bug::kTrustCutLogs)) {
+      left.log.clear();
+      left.head = {};
+      left.identity = below(~0ULL);
+    }
+    node.disk().contents = std::move(left);
+    node.start();
   }
 
   // The replica runs on and does not know. Often another restarts before it has found out.
@@ -369,7 +447,7 @@ class Storm {
 
   void read_everything() {
     world().run_for(3s);
-    const std::size_t keys = workload_ == Workload::kRecords ? kKeys : 0;
+    const std::size_t keys = writes_records() ? kKeys : 0;
     const std::size_t expected = answered() + keys + students_.read_all();
     for (std::size_t number = 0; number < keys; ++number) read(number);
     world().run_for(1s);

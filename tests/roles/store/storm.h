@@ -11,6 +11,7 @@ enum class Workload : std::uint8_t {
   kPlaces,                        // Viewings that save as an edge does, and must keep their places.
   kPlacesWithHiddenReservations,  // A planted bug.
   kPlacesUnderClockSteps,         // With a retention period, and more viewings than places.
+  kRecordsUnderRareFaults,        // Also logs that are cut, disks that hang, and orderly stops.
 };
 
 struct StormResult {

@@ -58,7 +58,8 @@ void run_storms(Workload workload, std::uint32_t seeds) {
             << disks_damaged << " damaged ones, " << second_disks << " of them a shard's second, "
             << layout_changes << " layout changes, " << growths << " growths\n";
   EXPECT_GT(answered, 100 * seeds);
-  EXPECT_EQ(kept > 10 * seeds, workload != Workload::kRecords);
+  EXPECT_EQ(kept > 10 * seeds,
+            workload != Workload::kRecords && workload != Workload::kRecordsUnderRareFaults);
 }
 
 TEST(Storm, NoSeedLosesAPositionOrReadsAStaleOne) {
@@ -71,6 +72,10 @@ TEST(Storm, NoSeedLosesAKeptPlace) {
 
 TEST(Storm, NoStepOfAClockLosesAPlace) {
   run_storms(Workload::kPlacesUnderClockSteps, (setting("STORE_SEEDS", 300) + 2) / 3);
+}
+
+TEST(Storm, NoCutLogHungDiskOrOrderlyStopLosesAPosition) {
+  run_storms(Workload::kRecordsUnderRareFaults, (setting("STORE_SEEDS", 300) + 2) / 3);
 }
 
 TEST(Storm, ASeedReplaysExactly) {
@@ -110,21 +115,24 @@ TEST_P(PlantedBug, IsCaught) {
 
 const Catch kCatches[] = {
     {"AcknowledgeAfterOne", Bug::kAcknowledgeAfterOne, 1},
-    {"SkipCatchUp", Bug::kSkipCatchUp, 29},
+    {"SkipCatchUp", Bug::kSkipCatchUp, 50},
     {"IgnoreCrashVectors", Bug::kIgnoreCrashVectors, 1663},
-    {"SkipWriteBack", Bug::kSkipWriteBack, 76},
+    {"SkipWriteBack", Bug::kSkipWriteBack, 94},
     {"AcceptOldLayout", Bug::kAcceptOldLayout, 7},
     {"WriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 7},
-    {"IgnoreRivalProposals", Bug::kIgnoreRivalProposals, 383},
-    {"IgnoreGaps", Bug::kIgnoreGaps, 1126},
-    {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 540},
-    {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 135},
+    {"IgnoreRivalProposals", Bug::kIgnoreRivalProposals, 428},
+    {"IgnoreGaps", Bug::kIgnoreGaps, 1225},
+    {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 627},
+    {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 207},
     {"TrustNewcomers", Bug::kTrustNewcomers, 1973},
     {"PlacesHideReservations", Bug::kNone, 3, Workload::kPlacesWithHiddenReservations},
     {"PlacesWriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 7, Workload::kPlaces},
-    {"PlacesCopyTwoOfFive", Bug::kCopyTwoOfFive, 189, Workload::kPlaces},
-    {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 1508, Workload::kPlaces},
+    {"PlacesCopyTwoOfFive", Bug::kCopyTwoOfFive, 393, Workload::kPlaces},
+    {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 4460, Workload::kPlaces},
     {"BelieveClockJumps", Bug::kBelieveClockJumps, 4, Workload::kPlacesUnderClockSteps},
+    {"InheritUncopied", Bug::kInheritUncopied, 10, Workload::kRecordsUnderRareFaults},
+    {"AwaitHungDisks", Bug::kAwaitHungDisks, 3, Workload::kRecordsUnderRareFaults},
+    {"TrustCutLogs", Bug::kTrustCutLogs, 12, Workload::kRecordsUnderRareFaults},
 };
 
 INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug, ::testing::ValuesIn(kCatches),
