@@ -7,6 +7,8 @@ An independent tester (a model) found it. A student Ctrl-clicked a lecture in a 
 
 **Cause.** A new tab asks its page for the token over a `BroadcastChannel`, which browsers keep apart for each top site.
 
-**Fix.** None was built. The frame could open the tab itself and post it the token. But a browser that keeps the two apart may do so with their cookies too, and then neither Sign out nor the next student's launch in the frame would end that tab.
+**Attempt.** The frame opened the tab itself, and posted it the token. The tab took that only if it saw the frame's cookie, by which Sign out and the next student's launch end a sign-in.
+In Chromium the tab had its opener, but the frame's cookie was partitioned under the course's site, and the tab saw none. Without the check, the tab would stay signed in for the next student, which is worse. So the attempt was undone.
+It might help where other sites' cookies are allowed, which was not tried. It cannot help a tab that is opened from the context menu.
 
-**Test.** None.
+**Test.** `tests/open_bugs/pages/frames-new-tab-is-signed-out`.
