@@ -1,14 +1,14 @@
 # A sitting within an outage stayed behind an older place
 
-**State:** partly fixed
-**Cost:** an optional field, `follows`, in `save`
+**State:** fixed
+**Cost:** one more round trip for such a pause
 
 An independent tester (a model) showed it. "Continue" began at the place of the device that had played earlier.
 
 **Cause.** Only a ticket proved that a viewing had played after the first place was saved, and a paused player takes none.
 
-**Fix.** Knowing of a save while playing proves it too. The web player names the first place that it knew of, and overtakes it unless it has moved.
+**First fix.** The web player named the first place that it knew of, and overtook it unless it had moved. A page that was loaded in the outage knew of none, nor did the C++ player, and the rule [caused another bug](earlier-pause-overtakes-later-device.md).
 
-**Test.** `Saving.APauseOvertakesThePlaceThatItsPlayerKnewOfAndNoLaterOne`, and "a pause within an outage goes before the place that the page knew of".
+**Fix.** That bug's: a pause says how old it is.
 
-**Left.** A page that was itself loaded in the outage knows of no place, and nor does the C++ player. Only clocks could order those, and a wrong one would put an older place first. Both places are kept.
+**Test.** `Saving.ASittingWhollyWithinAnOutageGoesFirst`.

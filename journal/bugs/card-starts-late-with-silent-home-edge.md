@@ -1,9 +1,9 @@
 # While the edge that served the page is frozen, every lecture that it opens starts late
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger:** a student has the course's page from edge-1, one of three. That edge freezes. From 10 s later, long after it has left the map, they click cards.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary:** one frozen, cut or powered-off edge, with no proxy. Unlike K63 it needs no timing, and lasts as long as the fault.
 
-**Test.** `tests/open_bugs/pages/card-starts-late-with-silent-home-edge`, which is expected to fail.
+**Fix.** The page keeps the edge that answered last beside its list of edges, for all its lectures. The first request that meets the frozen edge still waits 500 ms.
+
+**Test.** "the page's next lecture does not wait for a frozen edge that the last one went round" in `web/test/session.test.ts`.

@@ -1,9 +1,9 @@
 # A player stays on HLS, and saves no place, while its page's edge refuses beside an idle one
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** a look may open up to ten connections in turn, while edges refuse
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Promise.** The return from HLS once WebSockets get through, without which no place is saved.
 
@@ -13,4 +13,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **0.5.0.** Not run. 2 runs of 2. The control drains nothing, returns and saves.
 
-**Test.** `tests/open_bugs/studio/hls-stays-beside-drained-edge`, which is expected to fail.
+**Fix.** It asks the edges that a request over HTTP would, and those that their refusals name. It stops if all are full, or if an edge answers over HTTP alone.
+
+**Test.** "the way back from HLS passes an edge with …" in `web/test/copies.test.ts`.

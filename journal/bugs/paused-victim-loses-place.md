@@ -1,9 +1,9 @@
 # A paused viewer with a full buffer cannot resume in a full cluster after their edge's crash
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** a handshake for each such viewer, 3 to 8 s after the failure
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger.** The first viewer to arrive pauses on a shared stream until her buffer is full (`buffer="10"` here; eight minutes by default). The edges are at `edge.capacity`, with newcomers waiting. Her edge is killed and restarted at once. She resumes 12 s later.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** One crash in a full cluster, during a long pause. The manual does not say in so many words that the place outlasts the edge.
 
-**Test.** `tests/open_bugs/cluster/paused-victim-loses-place`, which is expected to fail.
+**Fix.** Both players send that handover, after those who play have recovered, and repeat it while the pass is good. If a resume is refused before then, they send it at once, and ask again.
+
+**Tests.** "a paused viewer with no stream takes up their place again when their edge has failed" and the next, in `tests/scenarios/failures.txt`.

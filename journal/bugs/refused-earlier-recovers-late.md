@@ -1,9 +1,9 @@
 # A viewer who had to wait for room takes up to 5 s to recover
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger.** A class is refused for 25 s, and admitted when room comes. Their edge freezes just after their first pictures. The other edges and the store are well.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** One failure within about half a second of admission, after several refusals. Waiting crowds are admitted together.
 
-**Test.** `tests/open_bugs/cluster/refused-earlier-recovers-late`, which is expected to fail.
+**Fix.** An admission makes all the tries that led to it count as one failure. An edge that admits and drops its viewers again and again still slows them. The C++ player had the same fault after refused recoveries.
+
+**Tests.** "refusals before an admission do not delay a recovery just after it" and the next, in `tests/scenarios/failures.txt`.

@@ -1,9 +1,9 @@
 # On a full link, a student who pauses for a moment cannot resume, as the player insists on a larger picture
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** such a resume takes one more request, 110 ms later
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger:** an edge's link is full. A student on *Automatic* plays the smallest rendition, pauses for a second, and presses Play.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary:** plain use with default settings, at a peak, for students with good connections.
 
-**Test.** None, as its script does not show it every time.
+**Fix.** Once a larger rendition than the last admitted has been refused for want of room, the player asks for that one, until it is next admitted. A quality that the student chose in the pause goes back too, and they are told.
+
+**Tests.** "a resume on a full edge does not insist on a larger picture" in `web/test/renditions.test.ts`, and "a larger one that is refused at the resume gives way to the old quality" in `web/test/quality.test.ts`.

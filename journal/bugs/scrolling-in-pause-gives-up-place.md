@@ -1,9 +1,9 @@
 # A paused student who scrolls down the course's page loses their place on the edge
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** up to seven paused frames of a student stay connected out of sight
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger:** the page is in a frame, as on a course platform, and is the student's only player. The edge is full. She pauses, scrolls it out of sight for a minute, comes back and presses Play.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary:** pausing to read the notes below, at a peak.
 
-**Test.** `tests/open_bugs/pages/scrolling-in-pause-gives-up-place`, which is expected to fail.
+**Fix.** Frames already count each other over a `BroadcastChannel`, and hang up near the edge's limit. So only a frame that has no channel, in a sandbox or in Firefox with storage denied, still hangs up when it is scrolled away. Without that, its student's seventeenth frame could not play.
+
+**Tests.** "a frame that is scrolled away hangs up only among many" in `web/test/page-sockets.test.ts`, and "… keeps its connection only once it has played" in `web/test/browser/frames.test.ts`, which had demanded the bug.

@@ -1,9 +1,9 @@
 # A change of speed spends 200 ms waiting for a route, and then starts late
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** a distant student's change of speed more often goes by the old route, or dials a rival
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger.** The web player, with TLS and a round trip of 40 ms. The edge that serves its page and its frames freezes, and the student changes speed.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** One fault, in the second before the player notices it.
 
-**Test.** `tests/open_bugs/cluster/speed-change-late-at-frozen-edge`, which is expected to fail.
+**Fix.** The request counts from the action. The wait for the route is one hedge, 150 ms, and counts towards the time after which a rival is asked. The C++ player does not wait for a route.
+
+**Test.** "a change of speed at a frozen edge takes little longer than a seek" in `web/test/session.test.ts`.

@@ -1,9 +1,9 @@
 # In a full cluster, "Continue from 20:01" ends a playing student's stream and gives their place away
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account.
 
 **Trigger:** the edge is full, and newcomers keep asking. A student who is playing takes the offer of their other place.
 
@@ -17,4 +17,8 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary:** the manual's own example of two devices, at a peak.
 
-**Test.** `tests/open_bugs/pages/taking-offer-in-full-cluster-stops-lecture`, which is expected to fail.
+**Fix.** The new viewing takes over the old one's connection, which holds the place, and the slot of a stream that was the student's own. The old viewing's last save is sent on it, and repeated on a connection for saving alone, which needs no room.
+
+**Limit.** A student who leaves a shared stream when no slot is free keeps their place on the edge, but waits for a slot, as after a seek in a pause.
+
+**Test.** "taking an offer in a full cluster keeps the student's room there" in `web/test/places.test.ts`.

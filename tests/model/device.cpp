@@ -13,7 +13,7 @@ void Device::start(const Address& edge, bool reloaded, bool continues) {
   ++sitting_;
   viewing_ = 0;
   acknowledged_ = {};
-  saver_.emplace(context_);
+  saver_.emplace(context_, kModelKey.lecture);
   press();
   dial(edge,
        {.frame = continues ? std::nullopt : std::optional<Frame>(0), .device = context_.device.id});
@@ -40,7 +40,7 @@ void Device::press() {
 void Device::pause() {
   note_playing();
   playing_ = false;
-  saver_.value().release();
+  saver_.value().release(host_.now());
   if (connected()) send(wire::Halt{});
 }
 

@@ -1,12 +1,12 @@
-import { type Api, firstFrame, type Lecture } from "../player/api.js";
+import type { Api, Lecture } from "../player/api.js";
+import { shareAt } from "./looks.js";
 
 const MOST_IN_A_REQUEST = 48;
-// Few students sit through the last goodbyes.
-const WATCHED_SHARE = 0.98;
 
 /** The latest in a lecture. `time` is when it was saved, in seconds since 1970. */
 interface Place {
   frame: number;
+  viewing: number;
   time: number;
 }
 
@@ -21,9 +21,7 @@ export class Progress {
 
   /** From 0 to 1. */
   shareOf(lecture: Lecture): number {
-    const first = firstFrame(lecture);
-    const share = (this.frameIn(lecture) - first) / (lecture.frames - first);
-    return share >= WATCHED_SHARE ? 1 : Math.max(share, 0);
+    return shareAt(lecture, this.places.get(lecture.id));
   }
 
   frameIn({ id }: Lecture): number {
@@ -39,9 +37,9 @@ export class Progress {
   }
 
   /** For this page's player, whose last save may still be on its way. */
-  note(lecture: number, frame: number): void {
+  note(lecture: number, frame: number, viewing: number): void {
     const times = [...this.places.values()].map((place) => place?.time ?? 0);
-    this.places.set(lecture, { frame, time: Math.max(Date.now() / 1000, ...times) + 1 });
+    this.places.set(lecture, { frame, viewing, time: Math.max(Date.now() / 1000, ...times) + 1 });
     this.known.add(lecture);
   }
 

@@ -1,6 +1,7 @@
 import { FRAMES_PER_SECOND } from "../player/core/protocol.js";
 import { Matches } from "../player/ui/matches.js";
 import { formatTime } from "../player/ui/time.js";
+import { WORDS } from "../player/words/words.js";
 import { addressOf, copyOf, part } from "./page.js";
 
 /** The answer to a search through the captions, as docs/lectures.md describes it. */
@@ -15,6 +16,9 @@ export interface Spoken {
 }
 
 export const NOTHING_SPOKEN: Spoken = { lectures: [], more: false, unread: 0 };
+
+// An edge names no more of one lecture.
+const MOST_MOMENTS = 5;
 
 let shown = "";
 
@@ -34,6 +38,8 @@ export function showSpoken({ lectures }: Spoken, query: string): void {
       part("span", link).lang = language;
       part("span", link).append(...matches.markedIn(text));
     }
+    if (moments.length >= MOST_MOMENTS)
+      item.appendChild(document.createElement("small")).textContent = WORDS.moreMoments;
     return item;
   });
   part("#moments").replaceChildren(...items);

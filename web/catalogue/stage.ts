@@ -2,6 +2,7 @@ import type { Api, Lecture } from "../player/api.js";
 import type { ConvoyPlayer, Diagnostics } from "../player/player.js";
 import { setText } from "../player/ui/dom.js";
 import { WORDS } from "../player/words/words.js";
+import { watchForLook } from "./looks.js";
 import { addressOf, parameter, part, setParameter } from "./page.js";
 import type { Shelf } from "./shelf.js";
 
@@ -47,7 +48,7 @@ export class Stage {
     // The store has this place, and may have a later one from another device.
     if (session.paused && session.viewing.saver.unsettled === undefined)
       progress.doubt(session.lecture.id);
-    else progress.note(session.lecture.id, session.position);
+    else progress.note(session.lecture.id, session.position, session.viewing.id);
   }
 
   async refreshTitle(): Promise<void> {
@@ -78,6 +79,7 @@ export class Stage {
     player.addEventListener("ready", () => setParameter("captions", ""));
     // Once a link's moment has played, a reload goes on from the student's place.
     player.addEventListener("play", () => setParameter("t", ""));
+    if (parameter("t")) watchForLook(player);
     const back = { id: "leave", href: addressOf(), textContent: WORDS.allLectures };
     player.append(Object.assign(document.createElement("a"), back));
     return player;

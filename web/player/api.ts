@@ -100,10 +100,17 @@ function isFromAnEdge({ ok, type, headers }: Response): boolean {
   return ok || type === "cors" || headers.has("Access-Control-Allow-Origin");
 }
 
-/** The edges that the page last heard of, by server. The catalogue's script shares the player's. */
-function pageEdges(): Map<string, string[]> {
-  const page = window as unknown as { [key: symbol]: Map<string, string[]> | undefined };
-  return (page[Symbol.for("convoy.edges")] ??= new Map<string, string[]>());
+/** What the page has learnt of a server's edges. */
+interface KnownEdges {
+  all?: string[];
+  /** The one that answered last. */
+  host: string;
+}
+
+/** The catalogue's script shares the player's. */
+function knownEdges(home: string): KnownEdges {
+  const page = window as unknown as { [key: symbol]: KnownEdges | undefined };
+  return (page[Symbol.for(`convoy.edges ${home}`)] ??= { host: home });
 }
 
 /** Ends a request that has made no progress for `TIMEOUT_MS`. */
@@ -130,8 +137,7 @@ export class Api {
   refusal?: HttpError;
   /** The server's host, and its path prefix if it is behind a proxy. Edges are named alike. */
   private readonly home: string;
-  /** The one that answered last. */
-  private host: string;
+  private readonly edges: KnownEdges;
   private ownToken = "";
   /** The latest that permits the same as one that an edge has taken. */
   private provenToken?: string;
@@ -146,7 +152,8 @@ export class Api {
     readonly server: URL,
     readonly credentials: Credentials,
   ) {
-    this.host = this.home = server.host + server.pathname.replace(/\/(index\.html)?$/, "");
+    this.home = server.host + server.pathname.replace(/\/(index\.html)?$/, "");
+    this.edges = knownEdges(this.home);
   }
 
   /** The page's token, or the last before the page went on to another student. */
@@ -168,11 +175,19 @@ export class Api {
 
   /** The edge that answered last, or the proxy that stands before all of them. */
   get entrance(): string {
-    return this.host.startsWith(`${this.home}/`) ? this.home : this.host;
+    const { host } = this.edges;
+    return host.startsWith(`${this.home}/`) ? this.home : host;
   }
 
   get knowsEdges(): boolean {
-    return pageEdges().has(this.home);
+    return this.edges.all !== undefined;
+  }
+
+  /** Those to ask in turn: the one that answered last, the server, and a few at random. */
+  get hosts(): Set<string> {
+    const { all = [], host } = this.edges;
+    const from = Math.floor(Math.random() * all.length);
+    return new Set([host, this.home, ...[...all, ...all].slice(from, from + MOST_OTHER_EDGES)]);
   }
 
   /** In kbit/s, of the page's fastest download from the server, such as a poster. 0 if it had none. */
@@ -197,7 +212,7 @@ export class Api {
 
   /** A few of these are asked too when the server does not answer. */
   learnEdges(edges: string[]): void {
-    pageEdges().set(this.home, [...new Set(edges)]);
+    this.edges.all = [...new Set(edges)];
   }
 
   /** For a page that has been given no route. */
@@ -304,13 +319,10 @@ export class Api {
   }
 
   private async askAnyEdge(path: string, cache: RequestCache): Promise<Response> {
-    const otherEdges = pageEdges().get(this.home) ?? [];
-    const from = Math.floor(Math.random() * otherEdges.length);
-    const others = [...otherEdges, ...otherEdges].slice(from, from + MOST_OTHER_EDGES);
     const attempts: Promise<Response>[] = [];
     const anyAnswer = (): Promise<Response | undefined> =>
       Promise.any(attempts).catch(() => undefined);
-    for (const host of new Set([this.host, this.home, ...others])) {
+    for (const host of this.hosts) {
       attempts.push(this.ask(host, path, cache));
       if (await Promise.race([anyAnswer(), delay(HEDGE_MS)])) break;
     }
@@ -327,7 +339,7 @@ export class Api {
     const answered = response.status < 500 && (host === this.home || isFromAnEdge(response));
     if (!answered)
       throw isFromAnEdge(response) ? new Unable(503, await response.text()) : new HttpError(503);
-    this.host = host;
+    this.edges.host = host;
     return response;
   }
 

@@ -1,5 +1,7 @@
 import { type Api, delay, HttpError } from "./api.js";
-import type { EdgeMessage, Play } from "./core/protocol.js";
+import type { EdgeMessage, Message, Play } from "./core/protocol.js";
+
+type Answer = Message<"admitted" | "refused"> | undefined;
 
 // More than the longest by which a browser delays a handshake after others have failed.
 const PATIENCE_MS = 6000;
@@ -14,13 +16,19 @@ export async function linkToCopy(api: Api, lecture: number, kind: "mp4" | "hls")
   return link;
 }
 
-/**
- * An edge has room and answers over HTTP, and then a WebSocket to it fails. It must happen twice,
- * as an outage may have begun between the two.
- */
-export async function onlyHlsGetsThrough(api: Api, lecture: number): Promise<boolean> {
+/** An edge has room for a copy, and a WebSocket to it fails. */
+export function onlyHlsGetsThrough(api: Api, lecture: number): Promise<boolean> {
+  return socketsFailAfter(api, () => linkToCopy(api, lecture, "hls").then(Boolean, () => false));
+}
+
+export function onlyHttpGetsThrough(api: Api, lecture: number): Promise<boolean> {
+  return socketsFailAfter(api, () => api.reaches(api.entrance, lecture));
+}
+
+/** It must happen twice, as an outage may have begun between the answer and the socket. */
+async function socketsFailAfter(api: Api, answers: () => Promise<boolean>): Promise<boolean> {
   for (const patience of [PATIENCE_MS, SECOND_PATIENCE_MS]) {
-    if (!(await linkToCopy(api, lecture, "hls").catch(() => undefined))) return false;
+    if (!(await answers())) return false;
     if (await socketOpens(api, patience)) return false;
   }
   return true;
@@ -28,19 +36,31 @@ export async function onlyHlsGetsThrough(api: Api, lecture: number): Promise<boo
 
 /** An edge has room for it now. It asks as for a still picture, which touches no saved place. */
 export async function isAdmitted(api: Api, play: Omit<Play, "reason">): Promise<boolean> {
-  const request = { ...play, type: "play", request: 1, reason: "seek", viewing: 1 };
-  const socket = api.openSocket(api.entrance, JSON.stringify(request));
-  const answer = new Promise<boolean>((resolve) => {
-    socket.onclose = () => resolve(false);
-    socket.onmessage = ({ data }) => {
+  const request = JSON.stringify({ ...play, type: "play", request: 1, reason: "seek", viewing: 1 });
+  const edges = api.hosts;
+  const most = 2 * edges.size;
+  for (const edge of edges) {
+    const answer = await answerTo(api.openSocket(edge, request));
+    if (answer?.type === "admitted") return true;
+    // If only its WebSocket fails, so would the others', and a browser holds each against the page.
+    if (answer ? answer.everywhere : await api.reaches(edge, play.lecture)) return false;
+    if (answer?.also_try && edges.size < most) edges.add(answer.also_try);
+  }
+  return false;
+}
+
+async function answerTo(socket: WebSocket): Promise<Answer> {
+  const heard = new Promise<Answer>((resolve) => {
+    socket.addEventListener("close", () => resolve(undefined));
+    socket.addEventListener("message", ({ data }) => {
       if (typeof data !== "string") return;
-      const { type } = JSON.parse(data) as EdgeMessage;
-      if (type === "admitted" || type === "refused") resolve(type === "admitted");
-    };
+      const message = JSON.parse(data) as EdgeMessage;
+      if (message.type === "admitted" || message.type === "refused") resolve(message);
+    });
   });
-  const admitted = await Promise.race([answer, delay(PATIENCE_MS)]);
+  const answer = await Promise.race([heard, delay(PATIENCE_MS)]);
   socket.close();
-  return admitted === true;
+  return answer;
 }
 
 async function socketOpens(api: Api, patience: number): Promise<boolean> {

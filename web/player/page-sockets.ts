@@ -91,7 +91,9 @@ export class PageSockets {
     this.tellOthers(true);
   }
 
-  mayStayConnected(player: object): boolean {
+  /** Where the other pages cannot be counted, any `frugal` player may be one too many. */
+  mayStayConnected(player: object, frugal = false): boolean {
+    if (frugal && !this.otherPages) return false;
     return this.latestUsed.includes(player) && this.laterPages.size < PAUSED_PAGES_CONNECTED;
   }
 

@@ -1,7 +1,7 @@
 // The <convoy-player> element. docs/player.md describes its attributes, properties and events.
 
 import { Api, type Credentials, delay, HttpError } from "./api.js";
-import { isAdmitted, onlyHlsGetsThrough } from "./copies.js";
+import { isAdmitted, onlyHlsGetsThrough, onlyHttpGetsThrough } from "./copies.js";
 import { Departures } from "./core/departures.js";
 import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
@@ -103,6 +103,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   };
   private stalledSince = Infinity;
   private probedAt = -Infinity;
+  /** By the network, as far as a probe has shown since the lecture last moved. */
+  private socketsBlocked = false;
   /** The player has left HLS by itself, and has not moved since. */
   private returning = false;
 
@@ -442,7 +444,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     // The page may have set it while the lecture was loading.
     const { speed } = this.controls.preferences;
     if (speed !== session.speed) void session.setSpeed(speed);
-    this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
+    if (!this.returning) this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
     if (this.playWhenReady) this.startPlaying();
     // After any play that the page makes as soon as the lecture is ready.
     setTimeout(() => {
@@ -484,8 +486,13 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private async probeNetwork(now: number): Promise<void> {
     const { session, api } = this;
     const due = sockets.failing && now > this.probedAt + STALL_WORTH_A_WORD_MS;
-    if (!due || !session?.lecture.downloads) return;
+    if (!due || !session) return;
     this.probedAt = now;
+    if (!session.lecture.downloads) {
+      // Each look is a failed handshake more, which a page that has had a socket may need.
+      if (sockets.quickestHandshake !== undefined) return;
+      return void (this.socketsBlocked ||= await onlyHttpGetsThrough(api!, session.lecture.id));
+    }
     const refused = await onlyHlsGetsThrough(api!, session.lecture.id);
     if (!refused || !sockets.failing || session !== this.session) return;
     this.fallToPlain(session);
@@ -519,6 +526,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   private reloadInPlace(plays: boolean): void {
     if (this.plain) this.controls.keepSettingsOf(this.controls.part("plain"));
+    // Hidden, it would still keep every click and key from the rest of the page.
+    if (this.shadowRoot!.fullscreenElement?.id === "plain") void document.exitFullscreen();
     const place = this.playback?.ownPlace;
     if (place !== undefined) this.startMoment.set(place, this.getAttribute("lecture"));
     this.playWhenReady = plays;
@@ -530,14 +539,14 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.controls.notice.onPlaying();
     if (!this.hasMoved) this.startMoment.spend(this.getAttribute("lecture")!);
     this.hasMoved = true;
-    this.returning = false;
+    this.returning = this.socketsBlocked = false;
   }
 
   private onTick(): void {
     const { mirror } = this.controls;
     this.refreshes.request(mirror.away);
     this.device.follow(this.session);
-    // Frames cannot count each other's connections, of which an edge allows a student 16.
+    // A page may have many frames, and an edge allows a student 16 connections.
     this.session?.setFrugal(FRAMED && this.picture.scrolledAway && !mirror.away);
     if (this.session?.soundOnly) mirror.close();
     const viewing = this.session?.viewing;
@@ -628,7 +637,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     if (reason === "replaced") return this.offerNewRecording();
     if (reason === "not_found") void this.lookForRelease();
     if (retrying && this.returning) void this.giveUpReturning();
-    const text = messageForRefusal(reason, retrying);
+    const blocked = reason === "unreachable" && this.socketsBlocked;
+    const text = blocked ? WORDS.socketsBlocked : messageForRefusal(reason, retrying);
     if (!retrying) {
       // After a change of speed or quality, its menu must go back. The viewing is in mid-step now.
       queueMicrotask(() => {

@@ -9,14 +9,16 @@ import {
 } from "./api.js";
 import type { Departures } from "./core/departures.js";
 import type { Environment, Socket, SocketEvents } from "./core/environment.js";
+import type { Feed } from "./core/feed.js";
 import type { BufferLimits } from "./core/frame-buffer.js";
 import { Ladder, type Rendition } from "./core/ladder.js";
 import { type Offer, OtherPlaces } from "./core/other-places.js";
 import { RateLimit } from "./core/pacing.js";
-import type { PlayerMessage, RefusalReason } from "./core/protocol.js";
+import type { KeptPlace, PlayerMessage, RefusalReason } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
 import type { Device } from "./core/saver.js";
 import { type Still, Stills } from "./core/stills.js";
+import { HEDGE_MS } from "./core/timing.js";
 import { type Trouble, Viewing } from "./core/viewing.js";
 import { Dialler } from "./dialler.js";
 import type { PageSockets } from "./page-sockets.js";
@@ -24,8 +26,6 @@ import { chosenRendition, type Quality } from "./quality.js";
 
 const TICK_MS = 25;
 export const TOKEN_CHECK_MS = 5000;
-// A change of speed waits this long for that speed's route, and otherwise goes by the old one.
-const ROUTE_WAIT_MS = 200;
 
 export interface SessionOptions {
   lecture: number;
@@ -52,6 +52,8 @@ export class Session implements Environment {
   /** Absent until the first play. */
   viewing?: Viewing;
   readonly dialsInTurn: boolean;
+  /** The student's latest place when the lecture was loaded. */
+  readonly leftOffAt?: KeptPlace;
   tokenRefused = false;
   /** The student has chosen a place, so it is worth a picture before the first play too. */
   sought = false;
@@ -59,6 +61,8 @@ export class Session implements Environment {
   /** Names this student's place in this lecture. */
   private readonly record: string;
   private device?: Device;
+  /** From taking an offer until its play. */
+  private keptFeed?: Feed;
   private readonly routes: Routes;
   /** The student's, if they have not left it to the ladder. */
   private chosen?: Rendition;
@@ -118,6 +122,7 @@ export class Session implements Environment {
     const behindProxy = this.routes.all().some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
     this.others = new OtherPlaces(lecture.frames, start.places ?? [], options.putAway);
+    this.leftOffAt = start.places?.[0];
     this.placesKnown = start.places !== undefined;
     if (options.frame !== undefined) this.startAt(options.frame);
     this.timers = [
@@ -234,7 +239,10 @@ export class Session implements Environment {
 
   /** The next play begins another viewing there, so the place that is left is kept too. */
   takeOffer(frame: number): void {
-    if (this.viewing?.stopped === false) this.viewing.keepPlace();
+    if (this.viewing?.stopped === false) {
+      this.viewing.keepPlace();
+      if (this.viewing.feed.edge !== undefined) this.keptFeed = this.viewing.bequeathFeed();
+    }
     this.retire();
     this.releaseDevice();
     this.others.leaveViewing();
@@ -294,7 +302,8 @@ export class Session implements Environment {
   async setSpeed(speed: number): Promise<void> {
     const actedAt = this.now();
     this.options.speed = speed;
-    await Promise.race([this.fetchRoute(), delay(ROUTE_WAIT_MS)]);
+    // Without that speed's route it goes by the old one.
+    await Promise.race([this.fetchRoute(), delay(HEDGE_MS)]);
     this.act((viewing) => viewing.setSpeed(this.options.speed, actedAt));
   }
 
@@ -337,28 +346,30 @@ export class Session implements Environment {
       frame,
       near: position,
       first: firstFrame(lecture),
-      mayStayConnected: () => !this.frugal && options.sockets.mayStayConnected(this),
+      mayStayConnected: () => options.sockets.mayStayConnected(this, this.frugal),
       actedAt,
       speed,
       limits,
+      feed: this.keptFeed,
       ladder: this.ladder,
       // In a newly chosen quality it is not merely sharper: the buffer cannot play in its stead.
       still: () => (this.viewing?.buffer.outdated ? undefined : this.still?.buffer),
       device: this.device,
       client,
       from: () => this.from,
-      firstPlace: () => this.others.kept[0],
       isBehind: (from) => this.others.isBehind(this.device?.id, from),
       onPlaces: (places, first) => viewing === this.viewing && this.others.learn(places, first),
       onTrouble,
     });
     this.viewing = viewing;
+    this.keptFeed = undefined;
     this.tick();
   }
 
   /** The connection stays until the last save is answered. */
   close(): void {
     this.closed = true;
+    this.keptFeed?.close();
     this.api.leaveLecture();
     this.options.sockets.onClosed(this);
     this.retire();
@@ -378,6 +389,10 @@ export class Session implements Environment {
 
   now(): number {
     return performance.now();
+  }
+
+  wallTime(): number {
+    return Date.now();
   }
 
   random(): number {
@@ -442,8 +457,9 @@ export class Session implements Environment {
 
   private onTrouble(trouble: Trouble): void {
     if (this.closed) return;
-    if (!trouble.retrying && this.viewing?.buffer.outdated && !this.viewing.jumping) {
-      this.viewing.buffer.outdated = false;
+    const { viewing } = this;
+    if (!trouble.retrying && viewing?.buffer.outdated && (!viewing.jumping || viewing.cramped)) {
+      viewing.buffer.outdated = false;
       this.choose(this.bufferedQuality);
     }
     this.options.onTrouble(trouble);

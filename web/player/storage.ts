@@ -47,10 +47,13 @@ export function putOffersAway(viewings: number[]): void {
   remember(PUT_AWAY, [...new Set([...viewings, ...offersPutAway()])].slice(0, MOST_PUT_AWAY));
 }
 
-/** To the site's other tabs and frames. Firefox denies it wherever it denies storage. */
+/**
+ * To the site's other tabs and frames. Firefox denies it wherever it denies storage, and a sandbox's
+ * would reach nobody.
+ */
 export function openChannel(name: string): BroadcastChannel | undefined {
   try {
-    return new BroadcastChannel(name);
+    return window.origin === "null" ? undefined : new BroadcastChannel(name);
   } catch {
     return undefined;
   }

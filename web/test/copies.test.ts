@@ -2,8 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Api } from "../player/api.js";
-import { onlyHlsGetsThrough } from "../player/copies.js";
+import { Api } from "../player/api.js";
+import { isAdmitted, onlyHlsGetsThrough } from "../player/copies.js";
+import { Page } from "./support/page.js";
 
 for (const [handshakes, refused] of [
   [["error", "open"], false],
@@ -20,5 +21,17 @@ for (const [handshakes, refused] of [
     };
     const api = { server: new URL("http://a/"), json: () => Promise.resolve({}), openSocket };
     assert.equal(await onlyHlsGetsThrough(api as unknown as Api, 1), refused);
+  });
+}
+
+for (const fault of [{ refusal: "edge_full" }, { state: "dead" }]) {
+  test(`the way back from HLS passes an edge with ${JSON.stringify(fault)}`, async (t) => {
+    const page = new Page(t);
+    const api = new Api(new URL("http://a/"), page.credentials);
+    api.learnEdges(["a", "b"]);
+    Object.assign(page.a, fault);
+    const admitted = isAdmitted(api, { lecture: 7, frame: 0, speed: 100 });
+    await page.run(1000);
+    assert(await admitted);
   });
 }

@@ -39,3 +39,13 @@ test("it hangs up only when seven open pages have been used since", () => {
   paused.onUsed(PLAYER);
   assert(paused.mayStayConnected(PLAYER));
 });
+
+test("a frame that is scrolled away hangs up only among many, or where it cannot count them", () => {
+  const openPage = newSite();
+  const [paused, uncounted] = [openPage(), new PageSockets()];
+  assert(paused.mayStayConnected(PLAYER, true));
+  for (let count = 0; count < 7; count++) openPage();
+  assert(!paused.mayStayConnected(PLAYER, true));
+  uncounted.onUsed(PLAYER);
+  assert(uncounted.mayStayConnected(PLAYER) && !uncounted.mayStayConnected(PLAYER, true));
+});

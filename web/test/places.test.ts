@@ -220,15 +220,21 @@ test("two players on a page keep a place each", async (t) => {
   assert.deepEqual(page.store.frames, [upper.position, lower.position]);
 });
 
-test("a pause within an outage goes before the place that the page knew of", async (t) => {
+test("a pause within an outage says how old it is, with the time that the device slept", async (t) => {
   const page = returning(t);
+  let slept = 0;
+  t.mock.method(Date, "now", () => page.now() + slept);
   const session = await page.open(500);
   page.a.saveFailure = "no_quorum";
   await play(page, session);
+  const pausedAt = page.now();
   await pause(page, session);
-  page.a.saveFailure = undefined;
-  await page.run(10_000);
-  assert.deepEqual(page.store.frames, [session.position, 3000]);
+  for (slept of [0, 3_600_000]) {
+    await page.run(10_000);
+    const { at, paused_ms, pressed_ms } = page.saves.at(-1)!;
+    assert.equal(paused_ms, at - pausedAt + slept);
+    assert(pressed_ms, "it does not say that it played");
+  }
 });
 
 test("a lecture that was finished elsewhere starts again, and spares the page's place", async (t) => {
@@ -447,4 +453,17 @@ test("only a save that needs a ticket, or is the last, asks not to be gathered",
   linked.close();
   await page.run(100);
   assert(awaited().at(-1));
+});
+
+test("taking an offer in a full cluster keeps the student's room there", async (t) => {
+  const page = returning(t);
+  const session = await page.watch(500);
+  page.a.full = page.b.full = true;
+  session.tick();
+  const left = session.position;
+  session.takeOffer(3000);
+  await play(page, session);
+  assert(session.position > 3000);
+  await assertKeeps(page, session, [left]);
+  assert.equal(page.openConnections.length, 1);
 });

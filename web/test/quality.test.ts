@@ -81,6 +81,23 @@ test("one that a full cluster refuses leaves the old quality playing", async (t)
   assert.deepEqual(page.troubles, [{ kind: "refused", reason: "no_slot", retrying: false }]);
 });
 
+test("a larger one that is refused at the resume gives way to the old quality", async (t) => {
+  const page = pageWithSound(t);
+  const picture = { id: 0, width: 640, height: 360, mean_kbit_s: 100, peak_kbit_s: 100 };
+  page.lecture.renditions = [picture] as Lecture["renditions"];
+  const session = await page.open(1000);
+  session.setQuality("sound");
+  session.play();
+  await page.run(8000);
+  page.a.full = page.b.full = true;
+  session.pause();
+  session.setQuality("automatic");
+  session.play();
+  await page.run(1000);
+  assert(session.viewing!.playhead.moving);
+  assert.equal(session.quality, "sound");
+});
+
 test("a remembered quality takes the next lecture's closest rendition", () => {
   const renditions = [
     [270, 200],

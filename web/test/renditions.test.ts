@@ -49,6 +49,8 @@ class Rig implements Environment {
   viewing!: Viewing;
   readonly shown: { frame: number; at: number; rendition: number }[] = [];
   switches = 0;
+  /** The edge's own link is full, and it refuses any other rendition. */
+  booked?: number;
   /** How many more times the link may fall silent for as long as a dead edge does. */
   doubtsAllowed = 0;
   /** Switches that came straight after the player's holds. */
@@ -201,6 +203,14 @@ class Rig implements Environment {
     if (message.type === "save") this.send({ ...message, type: "saved" });
     if (message.type !== "play") return;
     const { request, rendition = STANDARD, switching } = message;
+    if (rendition !== (this.booked ?? rendition))
+      return this.send({
+        type: "refused",
+        request,
+        reason: "edge_full",
+        retry_ms: 5000,
+        short_of: "link",
+      });
     const frame = (switching && this.stream?.next) || message.frame!;
     if (switching) this.switches++;
     if (switching && held) this.braked++;
@@ -372,4 +382,16 @@ describe("KnownBug", () => {
     assertOnTime(seek(0));
     assertLate(seek(9));
   });
+});
+
+test("a resume on a full edge does not insist on a larger picture", () => {
+  const rig = new Rig(100_000);
+  rig.booked = SMALL;
+  rig.run(10);
+  for (let pauses = 0; pauses < 5; pauses++) {
+    rig.viewing.pause();
+    rig.run(1);
+    rig.viewing.resume();
+    assert(rig.timeToShow(rig.viewing.position + 1) < 500);
+  }
 });

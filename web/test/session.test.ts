@@ -197,3 +197,34 @@ for (const [whose, edgeClockLead, life, token] of [
     assert.equal(page.credentials.token, token ?? first);
   });
 }
+
+test("the page's next lecture does not wait for a frozen edge that the last one went round", async (t) => {
+  const page = new Page(t);
+  await page.open();
+  page.a.state = "frozen";
+  await page.open();
+  const began = page.now();
+  await page.open();
+  assert(page.now() - began <= 50);
+});
+
+test("a change of speed at a frozen edge takes little longer than a seek", async (t) => {
+  const page = new Page(t);
+  const session = await page.watch(1000);
+  page.a.state = "frozen";
+  page.b.handshakeDelay = 200;
+  void session.setSpeed(150);
+  await assertPlaysWithin(page, session, 500);
+  assert(!session.viewing!.jumping && session.speed === 150);
+});
+
+test("a change of speed whose route is slow is still refused in time", async (t) => {
+  const page = new Page(t);
+  const session = await page.watch(1000);
+  page.httpDelay = 1000;
+  page.a.refusal = "edge_full";
+  page.b.state = "frozen";
+  void session.setSpeed(150);
+  await page.run(500);
+  assert.equal(page.troubles.length, 1);
+});

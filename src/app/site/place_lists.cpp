@@ -45,7 +45,9 @@ std::set<LectureId> parse_ids(std::string_view text) {
 nlohmann::json latest_place(const PositionRecord& record) {
   const auto places = record.shown();
   if (places.empty()) return nullptr;
-  return {{"frame", places.front().frame}, {"time", places.front().time / (1s / 1us)}};
+  return {{"frame", places.front().frame},
+          {"viewing", places.front().viewing},
+          {"time", places.front().time / (1s / 1us)}};
 }
 
 }  // namespace

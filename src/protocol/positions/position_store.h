@@ -63,6 +63,8 @@ class PositionStore {
   virtual void hurry() {}
   // The time, as well as it is known. While the store keeps its data, no save's safety rests on it.
   virtual WallTime clock(Time /*now*/, const PositionKey& /*key*/) const { return 0; }
+  // No other client's `clock` is behind this.
+  virtual WallTime least_clock(Time /*now*/, const PositionKey& /*key*/) const { return 0; }
 };
 
 }  // namespace convoy

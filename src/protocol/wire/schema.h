@@ -72,7 +72,8 @@ void fields(auto& io, Is<Save> auto& save) {
   io.optional("pressed_ms", save.pressed_ago);
   io.optional("awaited", save.awaited);
   io.optional("seen", save.seen);
-  io.optional("follows", save.follows);
+  io.optional("paused_ms", save.paused_ago);
+  io.optional("stamp", save.stamp);
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
 }
 
@@ -195,6 +196,7 @@ void fields(auto& io, Is<Ticket> auto& ticket) {
   io.required("epoch", ticket.epoch);
   io.optional("position", ticket.position);
   io.optional("places", ticket.places);
+  io.optional("stamp", ticket.stamp);
 }
 
 void fields(auto& io, Is<Source> auto& source) { io.required("server", source.server); }

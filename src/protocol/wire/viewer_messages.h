@@ -54,7 +54,8 @@ struct Save {
   std::optional<Duration> pressed_ago;
   bool awaited = false;  // The screen waits for the answer.
   std::optional<Seen> seen;
-  std::optional<KeptPlace> follows;  // The player knew of it while it still played.
+  std::optional<Duration> paused_ago;
+  std::optional<std::uint64_t> stamp;  // Of the latest ticket, or 0.
 };
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
@@ -241,6 +242,7 @@ struct Ticket {
   std::uint64_t epoch = 0;
   std::optional<Frame> position;  // The first place, which a save with this epoch overtakes.
   std::vector<KeptPlace> places;
+  std::uint64_t stamp = 0;  // A save that names it was written after this ticket.
 };
 
 // Names the stream server behind the frames, so that a client's record shows whom a failure hit.

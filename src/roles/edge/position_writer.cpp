@@ -18,9 +18,9 @@ bool is_first(std::uint64_t viewing, const Places& places) {
   return !places.empty() && places.front().viewing == viewing;
 }
 
-wire::KeptPlace as_told(const Place& place) {
-  return {place.frame, place.viewing & wire::kLargestInteger, place.time / (1s / 1us)};
-}
+WallTime before(WallTime time, Duration by) { return time - std::min<WallTime>(time, by / 1us); }
+
+std::uint64_t stamp_at(Time time) { return (time - Time{}) / 1us + 1; }
 
 }  // namespace
 
@@ -29,7 +29,7 @@ std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
   std::vector<wire::KeptPlace> places;
   for (const Place& place : record.shown()) {
     if (viewing != 0 && place.viewing == viewing) continue;
-    places.push_back(as_told(place));
+    places.push_back({place.frame, place.viewing & wire::kLargestInteger, place.time / (1s / 1us)});
   }
   return places;
 }
@@ -55,7 +55,8 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 void PositionWriter::save(Time now, const wire::Save& save) {
   if (!waiting_ || save.sequence >= waiting_->sequence) {
     waiting_ = save;
-    waiting_after_ = ticketed_at_;
+    waiting_after_ = written_after(now, save);
+    waiting_came_ = now;
   }
   if (!busy_) answer_by_ = now + promise::kLongestSave - promise::kCoveredDelay;
   came_early_ = began_at_.has_value();
@@ -71,9 +72,22 @@ void PositionWriter::hurry() {
 }
 
 wire::Ticket PositionWriter::ticket_to_repeat(Time now) {
+  return give_ticket(now, in_hand_.epoch, std::nullopt);
+}
+
+wire::Ticket PositionWriter::give_ticket(Time now, std::uint64_t epoch,
+                                         std::optional<Frame> first) {
+  first_ticket_at_ = std::min(first_ticket_at_, now);
   ticketed_at_ = now;
-  return {in_hand_.sequence, in_hand_.epoch, std::nullopt,
-          places_for_players(known_.record.value_or(PositionRecord()), viewing_)};
+  return {in_hand_.sequence, epoch, first,
+          places_for_players(known_.record.value_or(PositionRecord()), viewing_), stamp_at(now)};
+}
+
+Time PositionWriter::written_after(Time now, const wire::Save& save) const {
+  if (!save.stamp || ticketed_at_ == Time::min()) return ticketed_at_;
+  if (*save.stamp < stamp_at(first_ticket_at_) || *save.stamp > stamp_at(ticketed_at_))
+    return Time::min();
+  return now - static_cast<std::int64_t>(stamp_at(now) - *save.stamp) * 1us;
 }
 
 PositionStore::Urgency PositionWriter::urgency() const {
@@ -89,6 +103,7 @@ void PositionWriter::begin_next(Time now) {
   if (!waiting_) return;
   in_hand_ = *std::exchange(waiting_, std::nullopt);
   in_hand_after_ = waiting_after_;
+  in_hand_came_ = waiting_came_;
   // These nearly always change the list, so an update would be a round wasted. Others must not
   // write an erased student's id again.
   const bool changes_list =
@@ -129,7 +144,8 @@ void PositionWriter::revise_list(Time now) {
 }
 
 Place PositionWriter::place_to_save(Time now) const {
-  return {viewing_, in_hand_.sequence, in_hand_.position, store_.clock(now, key_),
+  const Duration age = in_hand_.paused_ago ? now - in_hand_came_ + *in_hand_.paused_ago : 0s;
+  return {viewing_, in_hand_.sequence, in_hand_.position, before(store_.clock(now, key_), age),
           live_client(in_hand_.client != 0 ? in_hand_.client : default_client_)};
 }
 
@@ -149,13 +165,17 @@ std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& 
   if (listed && own->sequence >= saved.sequence) saved = *own;
 
   std::vector<Place> places(stored.begin(), stored.end());
+  const bool paused_later =
+      !stored.empty() && is_recent(now) && paused_after(now, stored.front(), in_hand_after_);
   const bool moves_up =
       !is_first(viewing_, stored) &&
-      (stored.empty() || source == stored.begin() || follows(now, stored.front()));
+      (stored.empty() || paused_later || source == stored.begin() || follows(now, stored.front()));
   if (moves_up) {
     // Whatever the clocks say, it is then later than any epoch that an earlier first was given.
     const WallTime earlier = stored.empty() ? 0 : stored.front().time;
-    saved.time = std::max({saved.time, earlier + 1, record.revision.generation + 1});
+    // A late pause keeps its time, as one that was made after it may be still to come.
+    if (!paused_later)
+      saved.time = std::max({saved.time, earlier + 1, record.revision.generation + 1});
     std::erase_if(places, [&](const Place& place) { return place.viewing == viewing_; });
     places.insert(places.begin(), saved);
   } else if (listed) {
@@ -179,13 +199,17 @@ bool PositionWriter::follows_erasure(Time now, const PositionRecord& record) con
   return store_.clock(now, key_) > record.erased + (now - opened_ + *in_hand_.pressed_ago) / 1us;
 }
 
-// It took up a ticket that was given after that save, or knew of the save while it played, or the
+// It took up a ticket that was given after that save, or the
 // shard may have gone back in time to before the viewing became first.
 bool PositionWriter::follows(Time now, const Place& place) const {
   if (in_hand_.epoch == offer_ && overtakes_ == place) return true;
-  if (in_hand_.follows == as_told(place)) return true;
   return place.time + kAllSteps < in_hand_.epoch &&
          in_hand_.epoch < least_generation(now, store_.clock(now, key_), known_);
+}
+
+bool PositionWriter::paused_after(Time now, const Place& place, Time written) const {
+  return in_hand_.pressed_ago && in_hand_.paused_ago &&
+         before(store_.least_clock(now, key_), now - written + *in_hand_.paused_ago) > place.time;
 }
 
 void PositionWriter::answer(Time now) {
@@ -209,7 +233,10 @@ void PositionWriter::answer(Time now) {
                                    std::move(others)});
   }
   if (!in_hand_.claim) {
-    if (!kept && follows_erasure(now, record)) return finish(now, ticket_to_repeat(now));
+    // A pause may only seem the later one, as its save has been held up on the way.
+    if (kept ? !is_recent(now) && paused_after(now, stored.front(), in_hand_came_)
+             : follows_erasure(now, record))
+      return finish(now, ticket_to_repeat(now));
     return finish(now, wire::Unsaved{in_hand_.sequence, wire::UnsavedReason::kSuperseded,
                                      record.place(), kept, kept ? epoch(0) : 0, std::move(others)});
   }
@@ -219,8 +246,7 @@ void PositionWriter::answer(Time now) {
   if (!first || overtakes_ != first || offer_ <= epoch(0))
     offer_ = epoch(epoch(0) + 1 + random_below(random_, kLongestStep));
   overtakes_ = first;
-  ticketed_at_ = now;
-  finish(now, wire::Ticket{in_hand_.sequence, offer_, record.place(), std::move(others)});
+  finish(now, give_ticket(now, offer_, record.place()));
 }
 
 PositionStore::Callback PositionWriter::then(void (PositionWriter::*next)(Time)) {

@@ -41,6 +41,9 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
  private:
   PositionStore::Urgency urgency() const;
+  wire::Ticket give_ticket(Time now, std::uint64_t epoch, std::optional<Frame> first);
+  // When the ticket was given that the save answers, if it answers one.
+  Time written_after(Time now, const wire::Save& save) const;
   void begin_next(Time now);
   void judge_update(Time now);
   void revise_list(Time now);
@@ -58,6 +61,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   bool follows_erasure(Time now, const PositionRecord& record) const;
   // Whether the viewing is known to have played after that place was saved.
   bool follows(Time now, const Place& place) const;
+  // The same for a pause that has lost its claim, supposing that its save was written at `written`.
+  bool paused_after(Time now, const Place& place, Time written) const;
 
   PositionStore& store_;
   Random& random_;
@@ -76,9 +81,12 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   wire::Save in_hand_;
   std::optional<wire::Save> waiting_;
+  Time first_ticket_at_ = kNever;
   Time ticketed_at_ = Time::min();    // Until a save is kept.
-  Time in_hand_after_ = Time::min();  // What that was when each of the two saves came.
+  Time in_hand_after_ = Time::min();  // Each of the two saves was written after this,
   Time waiting_after_ = Time::min();
+  Time in_hand_came_;  // and before this.
+  Time waiting_came_;
   Time answer_by_ = Time::min();
   bool busy_ = false;
   PositionStore::Failure failure_{};

@@ -72,6 +72,10 @@ WallTime IssuerStore::clock(Time now, const PositionKey& key) const {
                               epoch_now());
 }
 
+WallTime IssuerStore::least_clock(Time now, const PositionKey& key) const {
+  return client_.agreed_epoch(now, {first_.stored_id(issuer_, key.student), key.lecture}, 0);
+}
+
 Time IssuerStore::poll(Time now) {
   if (knows_first()) {
     if (now >= next_copy_) {

@@ -17,6 +17,7 @@ class IssuerStore final : public PositionStore, public Actor {
   void submit(Time now, Request request, Callback done) override;
   void hurry() override { client_.hurry(); }
   WallTime clock(Time now, const PositionKey& key) const override;
+  WallTime least_clock(Time now, const PositionKey& key) const override;
   Time poll(Time now) override;
 
  private:

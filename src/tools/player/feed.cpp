@@ -41,6 +41,19 @@ void Feed::ask(Time now, const wire::Play& play, Frame near, bool urgent) {
   requester_.ask(now, play, near, urgent, trusted_link(), watch_.doubted() ? link_.get() : nullptr);
 }
 
+Time Feed::reclaim_due(Time now, bool wants_to_play) const {
+  return requester_.may_reclaim() ? lost_place_.claim_due(now, wants_to_play) : kNever;
+}
+
+void Feed::reclaim_place(Time now, Frame near) {
+  lost_place_.on_claimed(now, context_.random);
+  wire::Play play = listener_.identity();
+  play.reason = wire::PlayReason::kHandover;
+  play.feed = false;
+  play.frame = near;
+  ask(now, play, near, /*urgent=*/false);
+}
+
 void Feed::withdraw(Time now) {
   if (asked_present_edge()) return halt(now);
   requester_.withdraw();
@@ -208,7 +221,13 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
   const wire::Play& play = admission->play;
   watch_.want_standby(now, admitted.standby);
   if (play.reason == wire::PlayReason::kHandover) {
-    return accept_handover(now, std::move(*admission), admitted);
+    accept_handover(now, std::move(*admission), admitted);
+    return lost_place_.on_regained();
+  }
+  if (play.feed) {
+    lost_place_.on_regained();
+  } else if (link_ && admission->link) {
+    lost_place_.on_lost(now, context_.random);
   }
   end_frames(now, Flow::kStopped);
   if (admission->link) {
@@ -286,6 +305,7 @@ void Feed::lose_link(Time now, std::string_view cause) {
   requester_.on_close(link_->id());
   const Loss loss{cause, cause == kSilent ? link_->address() : Address()};
   link_.reset();
+  lost_place_.on_lost(now, context_.random);
   watch_.on_link_changed();
   listener_.on_link_changed(now);
   lose_frames(now, Flow::kStopped, loss);
@@ -335,13 +355,15 @@ void Feed::accept_handover(Time now, Requester::Admission admission,
       time_handover(now, requester_.repeat_handover(now, std::move(admission)));
     return;
   }
-  context_.events.on_handover_completed(now);
-  std::unique_ptr<EdgeLink> old_link = std::exchange(link_, std::move(admission.link));
+  if (!lost_place_.claimed()) context_.events.on_handover_completed(now);
+  std::unique_ptr<EdgeLink> old_link;
+  if (admission.link) old_link = std::exchange(link_, std::move(admission.link));
   watch_.on_link_changed();
   listener_.on_link_changed(now);
   if (!flowing()) {
     flow_ = Flow::kStopped;
-    return report_edge(now);
+    report_edge(now);
+    return listener_.on_place_taken(now);
   }
   reception_.on_handed_over(now, admitted);
   splice_.begin(now, std::move(old_link), boundary);

@@ -2,6 +2,7 @@
 
 #include "base/core/prefetch.h"
 #include "tools/player/edge_watch.h"
+#include "tools/player/lost_place.h"
 #include "tools/player/reception.h"
 #include "tools/player/requester.h"
 #include "tools/player/splice.h"
@@ -39,6 +40,8 @@ class Feed {
     virtual void on_notice(Time now, const wire::EdgeMessage& message) = 0;
     // Answers that the edge owed on the old link will not come.
     virtual void on_link_changed(Time now) = 0;
+    // An edge keeps a place for the viewer, so what was refused may now be admitted.
+    virtual void on_place_taken(Time now) = 0;
     // The fields that every `play` of this viewing has.
     virtual wire::Play identity() const = 0;
     // The screen would run out of video before a recovery is over.
@@ -70,6 +73,9 @@ class Feed {
 
   // Replaces any request. What is flowing goes on until it is admitted. `near` chooses the edge.
   void ask(Time now, const wire::Play& play, Frame near, bool urgent);
+  // For a viewer who is paused, or whose resume has been refused.
+  Time reclaim_due(Time now, bool wants_to_play) const;
+  void reclaim_place(Time now, Frame near);
   void stop_asking_again() { requester_.stop_asking_again(); }
   // Ends the request. If the present edge may have admitted it, that ends the frames as well.
   void withdraw(Time now);
@@ -141,6 +147,7 @@ class Feed {
   EdgeWatch watch_{context_};
   Splice splice_{context_};
   Reception reception_{context_};
+  LostPlace lost_place_;
   std::optional<LinkId> stalled_link_;  // Has said `edge_stalled` since the last admission.
   std::string server_;                  // Behind the present frames.
   Frame lecture_frames_;

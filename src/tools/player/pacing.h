@@ -28,7 +28,7 @@ class Backoff {
   // When to try again. `at_least` is the edge's wish, and gets jitter of its own. Asking adds
   // no load in an `outage`, so its end is looked for more often.
   Time after_failure(Time now, Duration at_least, Random& random, bool outage = false) {
-    if (now > calm_at_) failures_ = 0;
+    if (now > calm_at_) reset();
     // An outage's failures say nothing of the cluster that has come back.
     if (std::exchange(in_outage_, outage) && !outage)
       failures_ = std::min(failures_, kFreeFailures);
@@ -45,7 +45,11 @@ class Backoff {
     calm_at_ = retry + timing::kQuietSpell;
     return retry;
   }
-  void reset() { failures_ = 0; }
+  // However many tries it took to get in, they now count as one.
+  void on_admitted() {
+    failures_ = failures_when_admitted_ = std::min(failures_, failures_when_admitted_ + 1);
+  }
+  void reset() { failures_ = failures_when_admitted_ = 0; }
 
  private:
   // Companions must reach a successor together, also when the first successor dies.
@@ -56,6 +60,7 @@ class Backoff {
   int doublings() const { return std::min(failures_ - kFreeFailures, kMostDoublings); }
 
   int failures_ = 0;
+  int failures_when_admitted_ = 0;
   bool in_outage_ = false;
   Time calm_at_ = Time::min();
 };

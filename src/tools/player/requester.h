@@ -28,6 +28,7 @@ class Requester {
   Request* request() { return request_ ? &*request_ : nullptr; }
   // For a request that the viewing waits for. A handover may fail unnoticed.
   bool asking() const { return request_ && request_->play().reason != wire::PlayReason::kHandover; }
+  bool may_reclaim() const { return !request_ && !pass_.empty(); }
   bool has_asked(const EdgeLink* link) const;
   EdgeLink* find(LinkId link) const;
 

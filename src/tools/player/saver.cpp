@@ -21,10 +21,16 @@ Frame Saver::secured() const {
 }
 
 void Saver::press(Time now) {
-  superseded_ = erased_ = resting_ = false;
-  claiming_ = playing_ = true;
+  superseded_ = erased_ = resting_ = moved_in_pause_ = false;
+  claiming_ = true;
+  paused_at_.reset();
   pressed_at_ = now;
   pressed_after_ = context_.device.last_sequence;
+}
+
+void Saver::release(Time now) {
+  claiming_ = false;
+  paused_at_ = paused_at_.value_or(now);
 }
 
 void Saver::continue_from(Frame stored) { acknowledged_ = stored; }
@@ -36,7 +42,8 @@ void Saver::on_stall(bool silence) {
 
 void Saver::want(Time now, Frame position) {
   if (erased_ || rests_at(position)) return;
-  resting_ = !playing_;
+  moved_in_pause_ |= resting_ && position != (wanted_ ? wanted_ : acknowledged_);
+  resting_ = paused_at_.has_value();
   wanted_ = position;
   wanted_at_ = now;
   send_at_ = now;
@@ -58,14 +65,19 @@ wire::Save Saver::take(Time now) {
     on_their_way_.emplace_back(awaited_sequence_, position);
     context_.events.on_save_sent(now, lecture_, awaited_sequence_, position);
   }
+  const auto since = [now](std::optional<Time> then) {
+    return then > now - 24h ? std::optional(now - *then) : std::nullopt;
+  };
   return {.sequence = awaited_sequence_,
           .position = position,
           .epoch = epoch_,
           .claim = claiming_,
           .from = from_,
-          .pressed_ago = pressed_at_ > now - 24h ? std::optional(now - *pressed_at_) : std::nullopt,
+          .pressed_ago = since(pressed_at_),
           // A ticket that comes after a pause is of no use.
-          .awaited = claiming_ && behind_};
+          .awaited = claiming_ && behind_,
+          .paused_ago = moved_in_pause_ ? std::nullopt : since(paused_at_),
+          .stamp = stamp_};
 }
 
 void Saver::on_link_changed(Time now) { send_at_ = std::min(send_at_, now); }
@@ -115,6 +127,7 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
 // A device that has stopped playing leaves the ticket unused, and saves again without claiming.
 void Saver::on_ticket(Time now, const wire::Ticket& ticket) {
   behind_ = true;
+  stamp_ = ticket.stamp;
   if (claiming_) epoch_ = std::max(epoch_, ticket.epoch);
   if (ticket.sequence != awaited_sequence_) return;
   send_at_ = now;

@@ -32,7 +32,7 @@ class Saver {
 
   // The student has asked this device to play, which entitles it to the first place.
   void press(Time now);
-  void release() { claiming_ = playing_ = false; }
+  void release(Time now);
   // The viewing replaces a stored place at the frame where it began.
   void begin_at(Frame frame) { from_ = frame; }
   void continue_from(Frame stored);
@@ -75,8 +75,10 @@ class Saver {
   bool lacks_quorum_ = false;
   bool refused_in_stall_ = false;
   std::uint64_t stalled_after_ = 0;  // The last sequence that was sent before the latest silence.
-  bool playing_ = false;
-  bool resting_ = false;  // The latest position was wanted in the present pause.
+  std::optional<Time> paused_at_;
+  std::uint64_t stamp_ = 0;      // Of the latest ticket.
+  bool resting_ = false;         // The latest position was wanted in the present pause.
+  bool moved_in_pause_ = false;  // So the pause does not date that position.
   RateLimit limit_{20, timing::kSaveGap};
   Backoff backoff_;
 };

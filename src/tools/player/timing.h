@@ -41,6 +41,8 @@ inline constexpr Duration kSuspicion = kBeat;
 // So often a standby gets a beat, or is replaced if the successor has changed.
 inline constexpr Duration kStandbyBeat = 4 * kBeat;
 inline constexpr Duration kLastSave = 6 * kBeat;
+// A pass is good for no longer after its edge is lost.
+inline constexpr Duration kPassLifetime = 60s;
 // Edges allow 10 requests a second, and 200 messages. The network may bunch them together.
 inline constexpr Duration kRequestGap = 110ms;
 inline constexpr Duration kSaveGap = 25ms;

@@ -39,7 +39,7 @@ void Viewing::pause(Time now) {
   context_.events.on_pause(now);
   connect_at_ = Time::min();
   mode_ = Mode::kPaused;
-  saver_.release();
+  saver_.release(now);
   move(now, position(), speed(), true);
 }
 
@@ -265,7 +265,7 @@ void Viewing::close(Time now, std::optional<Frame> position) {
   mode_ = Mode::kStopped;
   last_save_by_ = now + timing::kLastSave;
   connect_at_ = Time::min();
-  saver_.release();
+  saver_.release(now);
   context_.device.lecture = lecture_;
   context_.device.stored = saver_.acknowledged();
   if (position) save(now, *position);
@@ -323,6 +323,7 @@ void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted
   if (supply_.lost() && play.book) context_.events.on_feed_halted(now);
   context_.events.on_feed_started(now, play.frame, play.speed, admitted.frames, recovery);
   supply_.regain();
+  backoff_.on_admitted();
   ask_at_ = Time::min();
   admitted_at_ = now;
   granted_speed_ = play.speed;
@@ -497,7 +498,7 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
   } else if (std::holds_alternative<wire::AskAgain>(message)) {
     context_.events.on_called(now);
     ask_at_ = std::min(ask_at_, now);
-    if (jump_ && jump_->refused()) jump_->due = now;
+    on_place_taken(now);
   } else if (const auto* rewound = std::get_if<wire::Rewound>(&message)) {
     on_rewound(now, rewound->frame);
   } else {
@@ -614,6 +615,7 @@ Time Viewing::settle(Time now) {
     keep_fed(now);
   }
   if (saver_.send_due() <= now) send_save(now);
+  if (reclaim_due(now) <= now) feed_.reclaim_place(now, screen_.position());
   if (feed_.deadline() <= now) feed_.advance(now);
   const bool asks_again = jump_ ? !paused() : supply_.lost() || ask_at_ > now;
   if (!asks_again && !feed_.asking()) feed_.stop_asking_again();
@@ -705,8 +707,14 @@ bool Viewing::needs_link_for_saving() const {
          (jump_ || !supply_.lost() || connect_at_ < ask_at_);
 }
 
+// Only if it is about to make no request that the cluster owes it.
+Time Viewing::reclaim_due(Time now) const {
+  const bool waits = paused() || (jump_ && jump_->need == Need::kNeeded && jump_->refused());
+  return waits && !supply_.lost() ? feed_.reclaim_due(now, !paused()) : kNever;
+}
+
 Time Viewing::deadline(Time now) const {
-  Time next = feed_.deadline();
+  Time next = std::min(feed_.deadline(), reclaim_due(now));
   const auto consider = [&next](bool applies, Time when) {
     if (applies) next = std::min(next, when);
   };

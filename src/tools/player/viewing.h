@@ -63,6 +63,9 @@ class Viewing : private Feed::Listener {
   bool on_revived(Time now) override;
   void on_notice(Time now, const wire::EdgeMessage& message) override;
   void on_link_changed(Time now) override { saver_.on_link_changed(now); }
+  void on_place_taken(Time now) override {
+    if (jump_ && jump_->refused()) jump_->due = now;
+  }
   wire::Play identity() const override;
   bool would_stall() const override;
 
@@ -121,6 +124,7 @@ class Viewing : private Feed::Listener {
   void connect_for_saving(Time now);
   bool needs_link_for_saving() const;
   void close(Time now, std::optional<Frame> position);
+  Time reclaim_due(Time now) const;
   Time deadline(Time now) const;
 
   Context& context_;

@@ -38,6 +38,10 @@ class FakeStore : public PositionStore {
   }
   void hurry() override { ++hurries; }
 
+  Duration clock_doubt{};
+  WallTime least_clock(Time now, const PositionKey& key) const override {
+    return clock(now, key) - clock_doubt / 1us;
+  }
   WallTime clock(Time now, const PositionKey&) const override {
     return (started + now.time_since_epoch()) / 1us;
   }

@@ -92,6 +92,17 @@ class Saving : public EdgeBench {
     client.send(save);
     world.run_for(1s);
   }
+  // Of a player that has had no save stored since Play. It answers a ticket.
+  void save_pause(Client& client, Frame position, Time paused, Duration held_up = {}) {
+    wire::Save save{.position = position, .pressed_ago = 1min, .stamp = 0};
+    save.paused_ago = world.now() - held_up - paused;
+    send(client, save);
+    const auto tickets = client.told<wire::Ticket>();
+    if (tickets.empty() || tickets.back().sequence != client.sequence) return;
+    save.paused_ago = world.now() - paused;
+    save.stamp = tickets.back().stamp;
+    send(client, save);
+  }
   // A new page, which plays on for a second from the first place or from `frame`.
   void reload(std::optional<Frame> frame, std::uint32_t browser) {
     Client& page = play(frame, "ana");
@@ -290,16 +301,70 @@ TEST_F(Saving, AnOfferStandsWhileASecondClaimIsOnItsWay) {
   EXPECT_EQ(continues_at(), 120U);
 }
 
-TEST_F(Saving, APauseOvertakesThePlaceThatItsPlayerKnewOfAndNoLaterOne) {
-  Client& laptop = watch_and_save(900);
-  const auto first = [&] { return places_for_players(store.records.at(kAna).value()).at(0); };
-  const wire::KeptPlace outdated = first();
-  save(laptop, 1000);
+TEST_F(Saving, OfTwoPausesInAnOutageTheLaterGoesFirstWhicheverIsStoredFirst) {
+  for (const bool laptop_played_last : {false, true}) {
+    for (const bool later_comes_first : {false, true}) {
+      Client& phone = watch_and_save(100);
+      Client& laptop = watch_and_save(900);
+      Client& later = laptop_played_last ? laptop : phone;
+      Client& earlier = laptop_played_last ? phone : laptop;
+      const Time began = world.now();
+      world.run_for(3s);
+      store.intact_since = world.now();
+      if (later_comes_first) save_pause(later, 2000, began + 2s);
+      save_pause(earlier, 1000, began + 1s);
+      if (!later_comes_first) save_pause(later, 2000, began + 2s);
+      EXPECT_THAT(places(), ElementsAre(2000, 1000)) << laptop_played_last << later_comes_first;
+      store.records.clear();
+    }
+  }
+}
+
+TEST_F(Saving, ASittingWhollyWithinAnOutageGoesFirst) {
+  watch_and_save(900);
   Client& phone = start_in_an_outage(5000);
-  send(phone, {.position = 5100, .follows = outdated});
+  save_pause(phone, 5100, world.now());
+  EXPECT_THAT(places(), ElementsAre(5100, 900));
+}
+
+TEST_F(Saving, APauseThatWasHeldUpOvertakesNoLaterSave) {
+  Client& laptop = watch_and_save(900);
+  Client& phone = start_in_an_outage(5000);
+  const Time paused = world.now();
+  save(laptop, 1000);
+  save_pause(phone, 5100, paused, /*held_up=*/world.now() - paused);
   EXPECT_THAT(places(), ElementsAre(1000, 5100));
-  send(phone, {.position = 5100, .follows = first()});
-  EXPECT_THAT(places(), ElementsAre(5100, 1000));
+  expect_superseded_by(phone, 1000);
+}
+
+TEST_F(Saving, APauseOvertakesNothingByAClockThatMayBeFast) {
+  watch_and_save(900);
+  Client& phone = start_in_an_outage(5000);
+  store.clock_doubt = 1min;
+  save_pause(phone, 5100, world.now());
+  EXPECT_THAT(places(), ElementsAre(900, 5100));
+}
+
+// journal/bugs/K15-own-outage-revives-old-place.md
+TEST_F(Saving, KnownBugALateFirstPauseBringsBackAPlaceThatWasReplaced) {
+  Client& old = watch(100);
+  const wire::Save late{.sequence = ++old.sequence, .position = 110, .stamp = 0};
+  save(reconnect(old), 110);
+  reload(std::nullopt, 0);
+  old.send(late);
+  world.run_for(2s);
+  EXPECT_THAT(places(), ElementsAre(135, 110));
+}
+
+TEST_F(Saving, ASecondLateSaveDoesNotPassForTheAnswerToTheFirstOnesTicket) {
+  Client& old = watch_and_save(100);
+  const std::uint64_t epoch = old.told<wire::Saved>().back().epoch;
+  reload(std::nullopt, 0);
+  for (const Frame position : {110, 120})
+    send(old, {.position = position, .epoch = epoch, .stamp = 0});
+  EXPECT_THAT(places(), ElementsAre(125));
+  send(old, {.position = 700, .epoch = epoch, .stamp = old.told<wire::Ticket>().at(0).stamp});
+  EXPECT_THAT(places(), ElementsAre(125, 700));
 }
 
 TEST_F(Saving, WatchingAgainReplacesTheFinishedPlace) {

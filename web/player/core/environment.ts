@@ -26,6 +26,8 @@ export interface Environment {
   /** That, and no outage, is why dials fail. */
   readonly tokenRefused?: boolean;
   now(): number;
+  /** It may jump, but unlike `now` it runs while the device sleeps. */
+  wallTime?(): number;
   random(): number;
   /** Raises no event before it has returned. */
   dial(edge: string, first: PlayerMessage, events: SocketEvents): Socket;

@@ -1,6 +1,7 @@
 import { EdgeWatch } from "./edge-watch.js";
 import type { Environment } from "./environment.js";
 import type { Link, LinkEvents } from "./link.js";
+import { LostPlace } from "./lost-place.js";
 import {
   type Cause,
   type EdgeHealth,
@@ -51,6 +52,8 @@ export interface FeedListener {
   onNotice(notice: Notice): void;
   /** Answers that the old edge owed will not come. */
   onLinkChanged(): void;
+  /** An edge keeps a place for the viewer, so what was refused may now be admitted. */
+  onPlaceTaken(): void;
 }
 
 /** Of the present edge's frames. */
@@ -74,6 +77,7 @@ export class Feed implements LinkEvents {
   private readonly requester: Requester;
   private readonly watch: EdgeWatch;
   private readonly splice: Splice;
+  private readonly lostPlace: LostPlace;
   /** Has said `edge_stalled` since the last admission. */
   private stalledLink?: Link;
 
@@ -81,11 +85,12 @@ export class Feed implements LinkEvents {
     environment: Environment,
     private readonly routes: Routes,
     private readonly lectureFrames: number,
-    private readonly listener: FeedListener,
+    public listener: FeedListener,
   ) {
     this.requester = new Requester(environment, routes, this);
     this.watch = new EdgeWatch(environment, routes);
     this.splice = new Splice(environment, routes);
+    this.lostPlace = new LostPlace(environment);
     this.reception = new Reception(environment, routes.path);
   }
 
@@ -120,6 +125,19 @@ export class Feed implements LinkEvents {
   ask(play: Play, near: number, urgent: boolean): void {
     const doubted = this.watch.doubted ? this.link : undefined;
     this.requester.ask(play, near, urgent, this.trustedLink, doubted);
+  }
+
+  /** The request that has just been made is for an action of that time. */
+  reckonFrom(actedAt: number): void {
+    this.requester.request?.reckonFrom(actedAt);
+  }
+
+  /** For a viewer who is paused, or whose resume has been refused. */
+  reclaimPlace(near: number, wantsToPlay: boolean): void {
+    const { request, pass } = this.requester;
+    if (request || !pass || !this.lostPlace.takeTurn(wantsToPlay)) return;
+    const play = { ...this.listener.identity(), feed: false, frame: near };
+    this.ask({ ...play, reason: "handover" }, near, false);
   }
 
   stopAskingAgain(): void {
@@ -292,6 +310,8 @@ export class Feed implements LinkEvents {
     if (!request) return this.endFrames("stray");
     const { play, answerBy } = request;
     this.watch.wantStandby(admitted.standby ?? false);
+    if (play.feed !== false || play.reason === "handover") this.lostPlace.onRegained();
+    else if (this.link && link !== this.link) this.lostPlace.onLost();
     if (play.reason === "handover") return this.acceptHandover(play, link, admitted);
     this.endFrames("stopped");
     const old = this.replaceLink(link);
@@ -404,6 +424,7 @@ export class Feed implements LinkEvents {
     const link = this.replaceLink(undefined);
     if (!link) return;
     link.close();
+    this.lostPlace.onLost();
     this.routes.suspect(link.edge);
     this.requester.onClose(link);
     this.listener.onLinkChanged();
@@ -453,7 +474,8 @@ export class Feed implements LinkEvents {
     this.listener.onLinkChanged();
     if (!feed || !old) {
       this.flow = "stopped";
-      return old?.close();
+      if (old !== link) old?.close();
+      return this.listener.onPlaceTaken();
     }
     reception.onHandedOver(admitted);
     splice.begin(old, boundary);

@@ -28,6 +28,8 @@ export type Move = Wish & { target: number };
 export interface Jump extends Wish {
   stage: Stage;
   due: number;
+  /** As it was asked for. */
+  rendition?: number;
   /** The frames before `target` that the player holds, and has not asked for. */
   leadIn?: Uint8Array[];
   /** It was asked for in a pause, in a larger rendition than a play has time for. */

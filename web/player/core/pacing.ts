@@ -24,6 +24,7 @@ const FREE_FAILURES = 2;
 /** Delays that grow and spread out while failures keep coming. A quiet spell resets them. */
 export class Backoff {
   private failures = 0;
+  private failuresWhenAdmitted = 0;
   private inOutage = false;
   private calmAt = -Infinity;
 
@@ -35,7 +36,7 @@ export class Backoff {
    */
   afterFailure(atLeast: number, outage = false): number {
     const now = this.environment.now();
-    if (now > this.calmAt) this.failures = 0;
+    if (now > this.calmAt) this.reset();
     // An outage's failures say nothing of the cluster that has come back.
     if (this.inOutage && !outage) this.failures = Math.min(this.failures, FREE_FAILURES);
     this.inOutage = outage;
@@ -51,8 +52,14 @@ export class Backoff {
     return retry;
   }
 
+  /** However many tries it took to get in, they now count as one. */
+  onAdmitted(): void {
+    this.failures = Math.min(this.failures, this.failuresWhenAdmitted + 1);
+    this.failuresWhenAdmitted = this.failures;
+  }
+
   reset(): void {
-    this.failures = 0;
+    this.failures = this.failuresWhenAdmitted = 0;
   }
 }
 

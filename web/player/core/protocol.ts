@@ -45,8 +45,10 @@ export interface Save {
   /** It is not to be gathered with routine saves. */
   awaited?: boolean;
   seen?: Seen;
-  /** The first place, as the page knew it while it still played. */
-  follows?: KeptPlace;
+  /** Since the viewing last played. */
+  paused_ms?: number;
+  /** Of the latest ticket, or 0. */
+  stamp?: number;
 }
 
 export interface Play {
@@ -174,7 +176,7 @@ export type EdgeMessage =
       epoch?: number;
       places?: KeptPlace[];
     }
-  | { type: "ticket"; sequence: number; epoch: number }
+  | { type: "ticket"; sequence: number; epoch: number; stamp?: number }
   | { type: "interrupted"; frame: number }
   | { type: "rewound"; frame: number }
   | { type: "detached"; reason: string; retry_ms: number; short_of?: string }

@@ -48,9 +48,11 @@ export class Request {
   /** The latest edge was asked because an earlier one was silent. */
   private hedged = false;
   /** Infinity unless an action waits for it. */
-  readonly answerBy: number;
+  answerBy: number;
   private refuseAt: number;
   private readonly began: number;
+  /** What the action had spent of its time by then. */
+  private spent = 0;
 
   constructor(
     private readonly environment: Environment,
@@ -65,6 +67,12 @@ export class Request {
     this.began = environment.now();
     this.answerBy = urgent ? environment.now() + ANSWER_BY_MS : Infinity;
     this.refuseAt = urgent ? this.answerBy : environment.now() + SILENCE_MS + USUAL_WITHIN_MS;
+  }
+
+  /** For an urgent request, before it has started. */
+  reckonFrom(actedAt: number): void {
+    this.spent = this.began - actedAt;
+    this.answerBy = this.refuseAt = actedAt + ANSWER_BY_MS;
   }
 
   /** Several edges have been asked, and one that was asked later could not answer in time. */
@@ -227,7 +235,7 @@ export class Request {
     if (this.urgent ? this.attempts.length > 1 : this.hedged) return asked + wait / 4;
     const { rivalsBy = this.refuseAt } = this;
     const lastUseful = this.urgent ? rivalsBy - handshake - LEAST_WITHIN_MS : Infinity;
-    return Math.min(Math.max(lastUseful, asked + wait / 4), asked + wait);
+    return Math.max(Math.min(lastUseful, asked + wait - this.spent), asked + wait / 4);
   }
 
   private hedgeAfter(handshake: number): number {

@@ -18,10 +18,12 @@ export interface SaverOptions {
   device: Device;
   client?: number;
   playing: () => boolean;
-  /** The latest of the other viewings' places, as far as the page knows. */
-  firstPlace?: () => KeptPlace | undefined;
   /** An edge has named the other viewings' places. */
   onPlaces?: (places: KeptPlace[], ownIsFirst: boolean) => void;
+}
+
+function asDuration(time: number): number | undefined {
+  return time <= LONGEST_DURATION_MS ? Math.round(time) : undefined;
 }
 
 /** Keeps the latest position until the store has acknowledged it. */
@@ -51,7 +53,9 @@ export class Saver {
   private pressedAfter = 0;
   /** Present until a save from after that press is answered. */
   private pressedAt?: number;
-  private follows?: KeptPlace;
+  /** From the first save of a pause, until a seek in it. */
+  private paused?: { at: number; wallTime: number };
+  private stamp = 0;
   /** The latest position was wanted in the present pause. */
   private resting = false;
   private refusedInStall = false;
@@ -96,6 +100,7 @@ export class Saver {
     this.superseded = this.erased = this.resting = false;
     this.pressedAfter = this.options.device.lastSequence;
     this.pressedAt = this.environment.now();
+    this.paused = undefined;
   }
 
   /** The viewing has not played since that place was acknowledged. Another may have replaced it. */
@@ -120,8 +125,10 @@ export class Saver {
 
   want(position: number): void {
     if (this.erased || this.restsAt(position)) return;
+    if (this.resting && position !== (this.unsettled ?? this.acknowledged)) this.paused = undefined;
+    if (!this.resting && !this.options.playing())
+      this.paused ??= { at: this.environment.now(), wallTime: this.wallTime };
     this.resting = !this.options.playing();
-    if (!this.resting) this.follows = this.options.firstPlace?.();
     this.unsettled = position;
     this.wantedAt = this.sendAt = this.environment.now();
     this.waitingSince = Math.min(this.waitingSince, this.wantedAt);
@@ -149,12 +156,13 @@ export class Saver {
     this.onTheirWay.set(position, sequence);
     const { client, device } = this.options;
     const save = { sequence, position, interrupted, epoch, claim: this.claims, client };
-    const since = Math.round(now - (this.pressedAt ?? -Infinity));
+    const { at = -Infinity, wallTime = -Infinity } = this.paused ?? {};
     return {
       ...save,
       from: device.from,
-      follows: this.pressedAt === undefined || this.claims ? undefined : this.follows,
-      pressed_ms: since <= LONGEST_DURATION_MS ? since : undefined,
+      pressed_ms: asDuration(now - (this.pressedAt ?? -Infinity)),
+      paused_ms: asDuration(Math.max(now - at, this.wallTime - wallTime)),
+      stamp: this.stamp,
     };
   }
 
@@ -168,6 +176,7 @@ export class Saver {
     this.lacksQuorum = answer.type === "unsaved" && answer.reason === "no_quorum";
     this.refusedInStall ||= this.lacksQuorum && this.sentSinceSilence(answer.sequence);
     if (answer.type === "ticket") {
+      this.stamp = answer.stamp ?? 0;
       // A page that has stopped playing leaves the ticket unused, and saves without claiming.
       if (this.claims) this.epoch = Math.max(this.epoch, answer.epoch);
     } else if (!this.lacksQuorum && answer.sequence >= this.acknowledgedSequence) {
@@ -177,6 +186,10 @@ export class Saver {
     this.sendAt = this.lacksQuorum
       ? this.backoff.afterFailure(QUORUM_RETRY_MS)
       : this.environment.now();
+  }
+
+  private get wallTime(): number {
+    return this.environment.wallTime?.() ?? 0;
   }
 
   private get claims(): boolean {

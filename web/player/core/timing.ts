@@ -33,6 +33,7 @@ export const IDLE_SILENCE_MS = 2 * BEAT_MS + 1000;
 export const SUSPICION_MS = BEAT_MS;
 export const STANDBY_BEAT_MS = 4 * BEAT_MS;
 export const LAST_SAVE_MS = 6 * BEAT_MS;
+export const PASS_LIFETIME_MS = 60_000;
 export const REQUEST_GAP_MS = 110;
 export const SAVE_GAP_MS = 25;
 

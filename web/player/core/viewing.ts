@@ -69,6 +69,8 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   actedAt?: number;
   speed: number;
   limits: BufferLimits;
+  /** That of the viewing which the student has just left, and so their place in the cluster. */
+  feed?: Feed;
   /** What the page has learnt of its link. */
   ladder?: Ladder;
   /** Frames of a paused picture that is sharper than the buffer's. */
@@ -86,11 +88,13 @@ export class Viewing implements FeedListener {
   readonly buffer: FrameBuffer;
   readonly place: Place;
   readonly playhead: Playhead;
-  readonly feed: Feed;
+  feed: Feed;
   readonly saver: Saver;
   readonly ladder: Ladder;
   /** 0 until it is admitted. */
   id = 0;
+  /** A larger rendition has been refused, so none is asked for until the next admission. */
+  cramped = false;
   private readonly backoff: Backoff;
   private playingSpeed: number;
   /** Nothing is owed at a faster one, so the cluster must say yes to that first. */
@@ -119,12 +123,13 @@ export class Viewing implements FeedListener {
 
   constructor(
     private readonly environment: Environment,
-    routes: Routes,
+    private readonly routes: Routes,
     private readonly options: ViewingOptions,
   ) {
     const { lecture, frame, speed, limits } = options;
     this.buffer = new FrameBuffer(lecture.key_interval, limits);
-    this.feed = new Feed(environment, routes, lecture.frames, this);
+    this.feed = options.feed ?? new Feed(environment, routes, lecture.frames, this);
+    this.feed.listener = this;
     this.saver = new Saver(environment, { ...options, playing: () => !this.paused });
     this.saver.press();
     this.place = new Place(this.saver, this.supply, routes.path);
@@ -213,6 +218,12 @@ export class Viewing implements FeedListener {
     return idle && this.options.mayStayConnected?.() === false;
   }
 
+  /** It is about to make no request that the cluster owes it. */
+  private get standsIdle(): boolean {
+    const waits = this.paused || (this.jump?.need === "needed" && isRefused(this.jump));
+    return waits && this.id !== 0 && !this.stopped && !this.ended && !this.supply.lost;
+  }
+
   get placeTrouble(): PlaceTrouble | undefined {
     return this.place.trouble(this.position);
   }
@@ -266,13 +277,15 @@ export class Viewing implements FeedListener {
     if (speed === this.speed) return;
     this.actedAt = Math.max(this.actedAt, actedAt);
     this.log.onAction(this.environment.now());
-    if (this.jump && !this.booking) return this.askJump({ ...this.jump, speed });
-    this.move(this.position, speed, !this.paused);
+    if (this.jump && !this.booking) this.askJump({ ...this.jump, speed });
+    else this.move(this.position, speed, !this.paused);
+    if (this.awaitsAnswer) this.feed.reckonFrom(this.actedAt);
   }
 
   /** After the ladder's rungs have changed. As after a seek, a refusal leaves the old video playing. */
   refetch(): void {
     this.buffer.outdated = true;
+    this.cramped = false;
     this.actedAt = this.environment.now();
     this.log.onAction(this.actedAt);
     if (this.jump && !this.booking) return this.askJump(this.jump);
@@ -316,6 +329,16 @@ export class Viewing implements FeedListener {
     this.lastSaveBy = this.environment.now() + LAST_SAVE_MS;
   }
 
+  /** Stops, and leaves its feed to the next viewing. The last save goes on by another connection. */
+  bequeathFeed(): Feed {
+    const { feed } = this;
+    this.stop();
+    if (feed.edge !== undefined && this.saver.sendDue) this.sendSave();
+    this.feed = new Feed(this.environment, this.routes, this.options.lecture.frames, this);
+    this.saver.onLinkChanged(true);
+    return feed;
+  }
+
   /** Gives up the last save too. */
   abandon(): void {
     this.stop();
@@ -347,6 +370,7 @@ export class Viewing implements FeedListener {
       else this.askJump(this.jump);
     }
     if (this.saver.sendDue) this.sendSave();
+    if (this.standsIdle) this.feed.reclaimPlace(this.position, !this.paused);
     this.feed.advance();
     const asksAgain = this.jump ? !this.paused : this.supply.lost || this.askAt > now;
     if (!asksAgain && !this.feed.asking) this.feed.stopAskingAgain();
@@ -375,6 +399,8 @@ export class Viewing implements FeedListener {
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
     this.supply.regain();
+    this.backoff.onAdmitted();
+    this.cramped = false;
     this.askAt = -Infinity;
     this.admittedAt = this.environment.now();
     this.framesAt = Infinity;
@@ -399,10 +425,12 @@ export class Viewing implements FeedListener {
   }
 
   onRefused(reason: Refusal, retry: number, cause?: Cause): void {
+    const full = reason === "no_slot" || reason === "edge_full";
+    const shrinks = full && this.awaitsAnswer && this.outgrowsPlace(this.jump?.rendition);
+    this.cramped ||= shrinks;
     if (this.booking && this.awaitsAnswer) {
       // The booking took the place of any request that had no answer yet.
       if (!this.feed.flowing) this.supply.endPatience();
-      const full = reason === "no_slot" || reason === "edge_full";
       if (isFinal(reason) || (!full && this.booking.speed <= this.grantedSpeed))
         return this.useBuffer(this.booking);
     }
@@ -439,7 +467,7 @@ export class Viewing implements FeedListener {
     const outage =
       reason === "unreachable" ? !this.environment.tokenRefused : cause === "no_stream_server";
     const retryAt = this.backoff.afterFailure(
-      victimSince || slows ? REQUEST_GAP_MS : retry,
+      victimSince || slows || shrinks ? REQUEST_GAP_MS : retry,
       outage,
     );
     // The old video is no better off with no edge in reach, so the student's wish stands.
@@ -467,7 +495,7 @@ export class Viewing implements FeedListener {
     this.options.onTrouble({
       kind: "refused",
       reason,
-      retrying: retrying && !slows,
+      retrying: retrying && !slows && !(shrinks && this.buffer.outdated),
       ...(cause && { cause }),
     });
   }
@@ -560,6 +588,8 @@ export class Viewing implements FeedListener {
     }
     if (notice.type === "rewound") return this.onRewound(notice.frame);
     if (notice.type === "ask_again") return this.endWait();
+    // It answers a save of the viewing that had the feed before.
+    if (notice.sequence > this.device.lastSequence) return;
     this.saver.onAnswer(notice);
     if (notice.type === "unsaved")
       this.supply.judge(this.supply.silent, notice.silent, this.environment.now());
@@ -571,6 +601,10 @@ export class Viewing implements FeedListener {
 
   onLinkChanged(): void {
     this.saver.onLinkChanged(this.feed.edge !== undefined);
+  }
+
+  onPlaceTaken(): void {
+    if (this.jump && isRefused(this.jump)) this.jump.due = this.environment.now();
   }
 
   private onBegun(play: Play, { viewing, frame }: Message<"admitted">): void {
@@ -783,10 +817,21 @@ export class Viewing implements FeedListener {
         ? undefined
         : this.goOn(frame, speed);
     const keeps = held && ladder.widthOf(held.rendition) >= ladder.widthOf(fresh);
-    const { rendition, leadIn } = keeps ? held : { rendition: fresh, leadIn: undefined };
-    this.jump = { ...jump, leadIn, slow, stage: "asking", due: Infinity };
+    let { rendition, leadIn } = keeps ? held : { rendition: fresh, leadIn: undefined };
+    if (this.cramped && this.outgrowsPlace(rendition))
+      [rendition, leadIn] = [this.feed.reception.rendition, undefined];
+    this.jump = { ...jump, rendition, leadIn, slow, stage: "asking", due: Infinity };
     const play = { ...this.identity(), frame, speed, rendition, after_failure };
     this.feed.ask({ ...play, lead_in: leadIn && false }, this.position, true);
+  }
+
+  /** The viewer's place is booked for the rendition that was last admitted. */
+  private outgrowsPlace(rendition: number | undefined): boolean {
+    const { renditions = [] } = this.options.lecture;
+    const rateOf = (wanted?: number): number =>
+      renditions.find(({ id }) => id === wanted)?.mean_kbit_s ?? 0;
+    const hasPlace = this.id !== 0 || this.options.feed !== undefined;
+    return hasPlace && rateOf(rendition) > rateOf(this.feed.reception.rendition);
   }
 
   /** How to go on from `frame` in the rendition of the picture that is held, if the link allows. */
@@ -872,9 +917,8 @@ export class Viewing implements FeedListener {
   }
 
   private endWait(): void {
-    const now = this.environment.now();
-    this.askAt = Math.min(this.askAt, now);
-    if (this.jump && isRefused(this.jump)) this.jump.due = now;
+    this.askAt = Math.min(this.askAt, this.environment.now());
+    this.onPlaceTaken();
   }
 
   private keepFed(): void {

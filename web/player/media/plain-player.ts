@@ -35,6 +35,8 @@ export class PlainPlayer {
   /** The video cannot be asked or told anything meanwhile, so `options` has its state. */
   private loading = true;
   private attempts = 0;
+  /** The language that was showing when the last link failed. */
+  private captions?: string;
 
   constructor(
     private readonly video: HTMLVideoElement,
@@ -91,6 +93,8 @@ export class PlainPlayer {
   private onLoaded(): void {
     this.loading = false;
     this.video.currentTime = this.wantedTime;
+    for (const track of Array.from(this.video.textTracks))
+      if (track.language === this.captions) track.mode = "showing";
     // If the browser wants a click, it shows its own button.
     if (this.options.playing) this.play().catch(() => undefined);
   }
@@ -149,6 +153,9 @@ export class PlainPlayer {
       this.hls.loadSource(link);
       this.hls.attachMedia(video);
     });
+    const showing = Array.from(video.textTracks).find(({ mode }) => mode === "showing");
+    video.defaultPlaybackRate = video.playbackRate;
+    if (!this.loading) this.captions = showing?.language;
     Object.assign(options, { frame: this.position, playing: !this.paused });
     this.detach();
   }

@@ -4,6 +4,7 @@ export const en = {
   // What the player says.
   busy: "A lot of people are watching right now. Trying again…",
   notNow: "That isn’t possible right now, so the lecture carries on. Try again in a moment.",
+  socketsBlocked: "This network blocks the video (WebSockets). Try another network.",
   unreachable: "Can’t reach the video service. Trying again…",
   outage: "The video service has a fault. Trying again…",
   slow: "The video service is slow to answer. Trying again…",
@@ -87,6 +88,7 @@ export const en = {
   allLectures: "All lectures",
   search: "Search titles and captions",
   inTitles: "In titles",
+  moreMoments: "The lecture’s transcript may have more.",
   inCaptions: "Spoken in lectures",
   found: (count: number) => `Lectures found: ${count}`,
   stillSearching: "Still searching the captions…",

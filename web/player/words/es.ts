@@ -13,6 +13,7 @@ export const es: Words = {
   // What the player says.
   busy: "Hay mucha gente conectada en este momento. Reintentando…",
   notNow: "Ahora no es posible, así que la clase continúa. Inténtalo de nuevo en un momento.",
+  socketsBlocked: "Esta red bloquea el vídeo (WebSockets). Prueba con otra red.",
   unreachable: "No se puede conectar con el servicio de vídeo. Reintentando…",
   outage: "El servicio de vídeo tiene un fallo. Reintentando…",
   slow: "El servicio de vídeo tarda en responder. Reintentando…",
@@ -99,6 +100,7 @@ export const es: Words = {
   allLectures: "Todas las clases",
   search: "Buscar en títulos y subtítulos",
   inTitles: "En los títulos",
+  moreMoments: "Puede haber más en la transcripción de la clase.",
   inCaptions: "Dicho en las clases",
   found: (count) => `Clases encontradas: ${count}`,
   stillSearching: "Aún se está buscando en los subtítulos…",

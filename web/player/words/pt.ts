@@ -13,6 +13,7 @@ export const pt: Words = {
   // What the player says.
   busy: "Há muita gente assistindo agora. Tentando de novo…",
   notNow: "Isso não é possível agora, então a aula continua. Tente de novo em instantes.",
+  socketsBlocked: "Esta rede bloqueia o vídeo (WebSockets). Tente outra rede.",
   unreachable: "Não foi possível acessar o serviço de vídeo. Tentando de novo…",
   outage: "O serviço de vídeo está com uma falha. Tentando de novo…",
   slow: "O serviço de vídeo está demorando a responder. Tentando de novo…",
@@ -99,6 +100,7 @@ export const pt: Words = {
   allLectures: "Todas as aulas",
   search: "Buscar em títulos e legendas",
   inTitles: "Nos títulos",
+  moreMoments: "Pode haver mais na transcrição da aula.",
   inCaptions: "Dito nas aulas",
   found: (count) => `Aulas encontradas: ${count}`,
   stillSearching: "Ainda buscando nas legendas…",

@@ -16,7 +16,12 @@ let lecture: number;
 before(async () => {
   cluster = await Cluster.start([], 1);
   browser = await launchChromium();
-  lecture = await cluster.ingest("Algebra", 60, "-an");
+  lecture = await cluster.ingest(
+    "Algebra",
+    60,
+    "-an",
+    "WEBVTT\n\n00:00.000 --> 00:59.000\nHello\n",
+  );
   await allowDownloads(cluster, lecture);
 });
 
@@ -76,13 +81,24 @@ test("it renews a token in its last minute", async (t) => {
   await until(viewer.page, "window.renewed");
 });
 
+const NO_SOCKETS = `window.WebSocket = class extends WebSocket {
+  constructor(url, protocols) {
+    super(window.allowed ? url : url.replace("/v1/watch", "/refused"), protocols);
+  }
+}`;
+
+test("where there is no HLS, the player says that the network is at fault", async (t) => {
+  const attributes = `lecture="7" token="${await cluster.convoy("token", "ida")}"`;
+  const viewer = await Viewer.openEmbedded(browser, cluster.origin, attributes, {
+    script: NO_SOCKETS,
+  });
+  t.after(() => viewer.close());
+  await viewer.page.locator("#start").click();
+  await viewer.page.getByText("This network blocks the video").waitFor();
+});
+
 test("once WebSockets work again, the usual player goes on from there and saves", async (t) => {
-  const script = `window.WebSocket = class extends WebSocket {
-    constructor(url, protocols) {
-      super(window.allowed ? url : url.replace("/v1/watch", "/refused"), protocols);
-    }
-  }`;
-  const viewer = await open(t, "dan", script);
+  const viewer = await open(t, "dan", NO_SOCKETS);
   const { page } = viewer;
   await page.locator("#start").click();
   await loadedAt(viewer);
@@ -139,4 +155,31 @@ test("the usual player takes over what was chosen in the browser's controls", as
   await viewer.watch(1);
   const chosen = `["muted", "volume", "speed"].map((name) => player.controls.preferences[name])`;
   assert.deepEqual(await viewer.page.evaluate(chosen), [true, 0.5, 200]);
+});
+
+test("the return leaves the browser's full screen, and raises no second `ready`", async (t) => {
+  const viewer = await open(t, "hal", NO_SOCKETS);
+  const { page } = viewer;
+  await page.locator("#start").click();
+  await loadedAt(viewer);
+  await page.locator("#plain").evaluate((video) => video.requestFullscreen());
+  await page.evaluate(
+    `player.addEventListener("ready", () => (window.again = true)); window.allowed = true`,
+  );
+  await viewer.watch(1);
+  await until(page, "!document.fullscreenElement");
+  assert(await page.evaluate("!window.again"));
+});
+
+test("a new link keeps the captions that were chosen in the browser's controls", async (t) => {
+  const viewer = await open(t, "jon", NO_DECODER);
+  await loadedAt(viewer);
+  const mode = await viewer.page.locator("#plain").evaluate(async (video: HTMLVideoElement) => {
+    video.textTracks[0]!.mode = "showing";
+    video.dispatchEvent(new Event("error"));
+    for (const type of ["emptied", "loadeddata"])
+      await new Promise((resolve) => video.addEventListener(type, resolve));
+    return Array.from(video.textTracks, (track) => track.mode);
+  });
+  assert(mode.includes("showing"));
 });

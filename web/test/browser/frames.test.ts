@@ -215,7 +215,7 @@ for (const [name, launch] of Object.entries({ Chromium: launchChromium, Firefox:
       }
     });
 
-    test("a frame that is scrolled away keeps no connection, before or after it plays", async (t) => {
+    test("a frame that is scrolled away keeps its connection only once it has played", async (t) => {
       const view = await open(t, `student-${++students}`, LONG);
       const scroll = (top: number): Promise<void> => view.page().evaluate(`scrollTo(0, ${top})`);
       const connected = "sockets.some((each) => each.readyState === each.OPEN)";
@@ -227,7 +227,8 @@ for (const [name, launch] of Object.entries({ Chromium: launchChromium, Firefox:
       await until(view, connected);
       await leaveOffAt(view, 10);
       await scroll(2000);
-      await until(view, `!${connected}`);
+      await until(view, "player.session.frugal");
+      assert(await view.evaluate("player.session.tick(), player.diagnostics.edge"), "it hung up");
       await view.evaluate("void player.play()");
       await until(view, "player.diagnostics.saved > 11");
     });

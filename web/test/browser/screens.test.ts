@@ -151,8 +151,21 @@ test("a paused player does not hide what was watched on another device since", a
   await laptop.page.locator("#lectures").getByText("Watched").waitFor();
 });
 
+test("a finished lecture stays watched after a look at one of its moments, until it is continued", async (t) => {
+  await finish(await open(t, `lecture=${algebra}`, "dan"));
+  const look = await open(t, `lecture=${algebra}&t=10`, "dan");
+  await look.play();
+  await look.pauseAndSave();
+  await look.page.goto(cluster.origin);
+  await look.page.locator("#lectures").getByText("Watched").click();
+  await look.watch(1);
+  await look.pauseAndSave();
+  await look.page.goto(cluster.origin);
+  await look.page.locator("#continue").waitFor();
+});
+
 // journal/bugs/look-up-removes-watched.md
-test("expected to fail: a finished lecture stays watched after a look at one of its moments", async (t) => {
+test("expected to fail: it also stays watched in the student's other browsers", async (t) => {
   await finish(await open(t, `lecture=${algebra}`, "bob"));
   const look = await open(t, `lecture=${algebra}&t=10`, "bob");
   await look.play();
@@ -218,4 +231,31 @@ test("the fullest bar fits a player of any width", async (t) => {
     });
   });
   assert.deepEqual(tooNarrow, []);
+});
+
+test("a phone on its side shows lines of the transcript", async (t) => {
+  const viewer = await open(t, `lecture=${algebra}`);
+  await viewer.page.setViewportSize({ width: 568, height: 320 });
+  await viewer.play();
+  await viewer.page.keyboard.press("t");
+  await viewer.until(() =>
+    Array.from(player.shadowRoot!.querySelectorAll("#panel ol")).some((list) => {
+      const { top, bottom } = list.getBoundingClientRect();
+      return Math.min(bottom, innerHeight) - top > 100;
+    }),
+  );
+});
+
+test("a search says where a lecture's further matches are", async (t) => {
+  const { page } = await open(t, "q=second");
+  await page.getByText("transcript may have more").waitFor();
+});
+
+test("signing out stops the lecture, even if the next page never comes", async (t) => {
+  const viewer = await open(t, `lecture=${algebra}`);
+  await viewer.play();
+  await viewer.page.route(`${cluster.origin}/`, (route) => route.fulfill({ status: 204 }));
+  await viewer.page.evaluate("void (window.left = player)");
+  await viewer.page.locator("#sign-out").dispatchEvent("click");
+  await until(viewer.page, "left.paused");
 });

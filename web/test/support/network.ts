@@ -53,6 +53,8 @@ export class Edge {
   /** "dead" refuses connections, "frozen" says nothing, and "deaf" speaks without hearing. */
   state: "well" | "dead" | "frozen" | "deaf" = "well";
   refusal?: RefusalReason;
+  /** It admits frames only on a connection that has had them, and in the same rendition. */
+  full = false;
   saveFailure?: "no_quorum" | "superseded";
   /** How long the store takes to answer a save. */
   storeDelay = 0;
@@ -79,6 +81,7 @@ export class Connection implements Socket {
   private recovery?: { frame: number; since: number; sequence?: number };
   private acknowledged = 0;
   private viewing = 0;
+  private booked?: { rendition?: number };
   private before = LECTURE.frames;
   private leadIn = false;
   private speed = 100;
@@ -205,14 +208,15 @@ export class Connection implements Socket {
   }
 
   private save(save: Save, isPlace: boolean): void {
-    const { sequence, position } = save;
+    const [{ sequence, position }, { viewing }] = [save, this];
     if (this.recovery && isPlace) this.recovery.sequence = sequence;
     this.network.later(() => {
       const reason = this.edge.saveFailure;
       const answer: EdgeMessage =
         reason === "no_quorum"
           ? { type: "unsaved", sequence, reason }
-          : this.network.store.save(this.viewing, save, reason === "superseded");
+          : this.network.store.save(viewing, save, reason === "superseded");
+      if (viewing !== this.viewing) return;
       this.say(answer);
       if (answer.type === "ticket") return;
       if (answer.type === "saved") this.acknowledged = position;
@@ -230,7 +234,9 @@ export class Connection implements Socket {
     const { stored = 0 } = this.network;
     const { request, frame = stored < LECTURE.frames ? stored : 0 } = play;
     const needsNoSlot = play.feed === false && this.edge.refusal === "no_slot";
-    const reason = needsNoSlot ? undefined : this.edge.refusal;
+    const fits = play.feed === false || (this.booked && this.booked.rendition === play.rendition);
+    const refusal = this.edge.full && !fits ? "edge_full" : this.edge.refusal;
+    const reason = needsNoSlot ? undefined : refusal;
     if (reason) return this.say({ type: "refused", request, reason, retry_ms: 400 });
     const due_in_ms = play.due_in_ms && play.due_in_ms + this.edge.lateness;
     const viewing =
@@ -250,6 +256,7 @@ export class Connection implements Socket {
     this.acknowledged = play.acknowledged ?? 0;
     if (play.feed === false) return;
     this.speed = play.speed;
+    this.booked = play;
     const jump = (play.reason === "start" || play.reason === "seek") && !play.patience_ms;
     this.leadIn = jump || (play.reason === "recover" && !play.stream);
     // The worst that a patient request can get: nobody's stream passes.

@@ -40,9 +40,7 @@ export class Store {
     const replaced = claim || !own ? from : undefined;
     const places = this.places.filter((place) => place !== own && place.frame !== replaced);
     const [latest] = this.places;
-    const knewOf =
-      save.follows?.viewing === latest?.viewing && save.follows?.frame === latest?.frame;
-    const isFirst = !outplayed && (latest ? latest !== places[0] || knewOf : !this.erased);
+    const isFirst = !outplayed && (latest ? latest !== places[0] : !this.erased);
     const first = isFirst || (claim && !outplayed);
     const epoch = this.epoch + 1;
     if (first && !isFirst && save.epoch < epoch) return { type: "ticket", sequence, epoch };

@@ -1,0 +1,20 @@
+const { c, control, start, player, placesOf, print, range, sleep, now, need, end } = require('../lib/find.cjs');
+(async () => {
+  await start();
+  const students = range(12).map(i => ({ name: 's' + i, laptop: player('s' + i, 7), phone: player('s' + i, 7) }));
+  await Promise.all(students.map(s => s.laptop.open(3000))); await sleep(3);
+  const outage = c.freeze(['store-1', 'store-2', 'store-3'], 12);
+  await sleep(1); students.forEach(s => s.laptop.pause());
+  await outage;
+  const since = now();
+  await sleep(control ? 6 : 0.2);
+  await Promise.all(students.map(s => s.phone.open())); await sleep(7);
+  const continued = students.filter(s => s.phone.tape.shown[0] === s.laptop.position);
+  need(continued.length, 'no phone continued from the pause');
+  const lists = await Promise.all(continued.map(async s => (await placesOf(c.env, s.name, 7))?.map(p => p.frame)));
+  need(lists.every(Boolean), 'the store did not return');
+  const revived = continued.filter((s, i) => lists[i].length > 1);
+  if (revived.length) print(revived[0].laptop, since - 3000);
+  console.log(lists.join(' | '));
+  end(+(revived.length > 0), `${revived.length} of ${continued.length} places from which a phone continued have come back`);
+})();
