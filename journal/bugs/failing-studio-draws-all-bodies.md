@@ -1,16 +1,12 @@
-# During one upload, nginx sends every caption file to the studio that has lost its library
+# During one upload, nginx sent every caption file to the studio that had lost its library
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** the proxy's settings must be written again. nginx may keep 4 MiB of a request in a temporary file before any token is checked, where it kept 1 MiB
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, on the real programs. One of two studios lost its library while a colleague uploaded to the other. All 12 tries to store captions got 503.
 
-**Promise.** O16, and docs/studio.md ("On 503, ask another studio").
+**Cause.** With `least_conn`, the studio that fails at once always has the fewest requests. nginx does not count a 503 to a body that it streams.
 
-**Trigger.** One of two studios loses its library while a colleague uploads to the other. A program tries 12 times to store captions, with a body that takes 60 ms. All 12 get 503.
+**Fix.** nginx streams only uploads. It holds other bodies, so it counts the 503 and sends them to the next studio. It refuses a body over 4 MiB itself, in a studio's words. An upload that gets a 503 asks for its offset next, and that request is counted.
 
-**Cause.** By reading: with `least_conn` (9c6cf57c), the studio that fails at once always has fewest requests, and a 503 to a streamed body is not counted. A request with no body, such as an open page's poll, should cure it for 30 s.
-
-**0.5.0** fails every other try, so one retry succeeds: a regression. 2 runs of 2. The control has no colleague, and fails every other try too.
-
-**Test.** `tests/open_bugs/studio/failing-studio-draws-all-bodies`, which is expected to fail.
+**Test.** `TwoStudios.CaptionsPassOverOneThatHasLostItsLibrary`.

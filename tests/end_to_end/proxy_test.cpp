@@ -77,16 +77,21 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
         .response.value_or(net::text_response(0, "no answer"));
   }
 
-  // As on a real link, the body comes a little after the headers. Returns the answer's status.
   std::string post(const std::string& path, const std::string& body) {
+    return send("POST", path, body);
+  }
+
+  // As on a real link, the body comes a little after the headers. Returns the answer's status.
+  std::string send(const std::string& method, const std::string& path, const std::string& body,
+                   const std::string& headers = "") {
     const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls(SSL_CTX_new(TLS_client_method()),
                                                                 SSL_CTX_free);
     const std::unique_ptr<BIO, decltype(&BIO_free_all)> link(BIO_new_ssl_connect(tls.get()),
                                                              BIO_free_all);
     BIO_set_conn_hostname(link.get(), listen_.c_str());
     const std::string head =
-        fmt::format("POST /video{} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n", path,
-                    listen_, body.size());
+        fmt::format("{} /video{} HTTP/1.1\r\nHost: {}\r\n{}Content-Length: {}\r\n\r\n", method,
+                    path, listen_, headers, body.size());
     BIO_puts(link.get(), head.c_str());
     std::this_thread::sleep_for(50ms);
     BIO_puts(link.get(), body.c_str());
@@ -473,6 +478,19 @@ TEST_P(TwoStudios, AChangePassesOverOneThatHasLostItsLibrary) {
   for (int request = 0; request < 4; ++request)
     EXPECT_EQ(net::fetch_blocking(creation).response.value_or(net::text_response(0, "")).status,
               201);
+}
+
+TEST_P(TwoStudios, CaptionsPassOverOneThatHasLostItsLibrary) {
+  start_studios();
+  std::filesystem::remove(mount_);
+  std::filesystem::create_symlink(mount_, mount_);
+  const std::string headers =
+      fmt::format("Authorization: Bearer {}\r\n",
+                  token_for({.student = "ada", .courses = {"17"}, .teacher = true}));
+  // Only the other can tell that there is no such lecture.
+  const std::string path = "/v1/studio/lectures/100000/captions?course=17&language=en";
+  for (int request = 0; request < 4; ++request)
+    EXPECT_EQ(send("PUT", path, "WEBVTT\n", headers), "404");
 }
 
 TEST_P(TwoStudios, AFrozenOneIsPassedOver) {

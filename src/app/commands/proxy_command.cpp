@@ -3,6 +3,7 @@
 #include <iostream>
 
 #include "adapters/auth/certificate.h"
+#include "adapters/ingest/captions.h"
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 
@@ -97,17 +98,35 @@ http {{
 )";
 
 constexpr const char* kNginxStudios =
-    R"(    # Any studio serves teachers. It limits the size of an upload, which passes as it comes.
+    R"(    # Any studio serves teachers.
     location {prefix}{path} {{
       proxy_pass {scheme}://convoy_any_studio{path};
-      client_max_body_size 0;
-      proxy_request_buffering off;
-      # A request that its client gave up still counts against a frozen studio.
+{body}      # A request that its client gave up still counts against a frozen studio.
       proxy_ignore_client_abort on;
       proxy_send_timeout 30s;
       proxy_read_timeout {patience};
       proxy_next_upstream error timeout http_503 non_idempotent;
       proxy_next_upstream_tries {tries};
+    }}
+)";
+
+constexpr const char* kNginxStreamedBody =
+    R"(      # It limits the size of an upload, which passes as it comes.
+      client_max_body_size 0;
+      proxy_request_buffering off;
+)";
+
+constexpr const char* kNginxHeldBody =
+    R"(      # Only a body that nginx holds can go to another studio, and only then does a 503 count.
+      client_max_body_size {};
+      error_page 413 @convoy_too_large;
+)";
+
+constexpr const char* kNginxTooLarge = R"(    # As a studio would answer.
+    location @convoy_too_large {{
+      default_type application/json;
+      add_header Access-Control-Allow-Origin * always;
+      return 413 '{{"code":"too_large","detail":"this takes at most {} bytes"}}';
     }}
 )";
 
@@ -205,13 +224,16 @@ std::string for_nginx(const Plan& plan) {
               studios + "  }\n";
     // Enough to reach one that is passed over, after each other has failed also as its own backup.
     const std::size_t tries = 2 * plan.studios.size() - 1;
+    const std::string held = fmt::format(kNginxHeldBody, media::kMaxCaptionBytes);
     // Only silence shows nginx a frozen studio, and only changes to lectures may take long.
     for (const auto& [path, patience] : {std::pair{kStudioPaths[0], "30s"},
                                          {kStudioPaths[1], "2m"},
                                          {"/v1/studio/course", "30s"}}) {
       locations += fmt::format(kNginxStudios, "prefix"_a = plan.prefix, "path"_a = path,
-                               "scheme"_a = scheme, "patience"_a = patience, "tries"_a = tries);
+                               "scheme"_a = scheme, "patience"_a = patience, "tries"_a = tries,
+                               "body"_a = path == kStudioPaths[0] ? kNginxStreamedBody : held);
     }
+    locations += fmt::format(kNginxTooLarge, media::kMaxCaptionBytes);
   }
   const std::string tls = fmt::format(
       "    proxy_ssl_verify on;\n    proxy_ssl_verify_depth 4;\n    proxy_ssl_name {};\n"
