@@ -1,16 +1,12 @@
-# A track of 0.5.0 with many overlapping cues keeps every other language out
+# A track of 0.5.0 with many overlapping cues kept every other language out
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, on the real programs. 0.5.0 had stored 900 English cues that all last to the end. After the upgrade, one Spanish cue got 400 `bad_captions`.
 
-**Promise.** U8: teachers edit captions.
+**Cause.** [A fix](overlapping-cues-stall-others-copies.md) added up the overlaps of all tracks, and refused any edit that left the sum over the limit.
 
-**Trigger.** 0.5.0 stored 60 KB of English, as 900 cues that all last to the end. After the upgrade, one Spanish cue gets 400 `bad_captions`. The message does not name the English track.
+**Fix.** If the stored tracks alone pass the limit, only their text counts against new ones. Such a lecture still gets no copies to download, which have their own check.
 
-**Cause.** By reading: `check_room_for_captions` now adds the `repeated_bytes` of stored tracks (92cdd576).
-
-**0.5.0** takes it, so it is a regression. 2 runs of 2. The control has no overlaps, and passes. `RELEASE_050` names the 0.5.0 program.
-
-**Test.** None, as its script needs a build of 0.5.0.
+**Test.** `StoredCaptions.OverlapsThatAreStoredBeyondTheLimitKeepNoOtherLanguageOut`.

@@ -10,18 +10,33 @@ namespace {
 
 constexpr std::size_t kMaxTracks = 64;
 
-std::string read_captions_file(const Lecture& lecture, const Storage& storage,
-                               const Storage::Draft& draft, const std::string& name) {
-  const bool is_new = std::filesystem::exists(draft.path() / name);
-  return is_new ? read_file(draft.path() / name) : storage.read(lecture.id, name);
+bool is_new(const Storage::Draft& draft, const std::string& name) {
+  return std::filesystem::exists(draft.path() / name);
 }
 
-std::size_t room_taken_by(const CaptionTrack& track, const Lecture& lecture, const Storage& storage,
-                          const Storage::Draft& draft) try {
+std::string read_captions_file(const Lecture& lecture, const Storage& storage,
+                               const Storage::Draft& draft, const std::string& name) {
+  return is_new(draft, name) ? read_file(draft.path() / name) : storage.read(lecture.id, name);
+}
+
+struct Room {
+  std::size_t text_bytes = 0;
+  std::size_t overlap_bytes = 0;  // Beyond those.
+};
+
+Room room_taken_by(const CaptionTrack& track, const Lecture& lecture, const Storage& storage,
+                   const Storage::Draft& draft) try {
   const std::string text = read_captions_file(lecture, storage, draft, whole_file(track));
-  return std::max(text.size(), repeated_bytes(from_webvtt(text)));
+  return {text.size(), std::max(text.size(), repeated_bytes(from_webvtt(text))) - text.size()};
 } catch (const std::runtime_error&) {
-  return 0;  // A lost track must not keep others out. Copies have a check of their own.
+  return {};  // A lost track must not keep others out. Copies have a check of their own.
+}
+
+TooManyCaptions too_many_captions() {
+  return TooManyCaptions(
+      fmt::format("a lecture may have {} caption tracks, of {} MiB together, "
+                  "where cues that overlap count repeatedly",
+                  kMaxTracks, kMaxCaptionTextBytes >> 20));
 }
 
 }  // namespace
@@ -37,16 +52,23 @@ std::string stored_language(const Lecture& lecture, const std::string& name) {
 
 void check_room_for_captions(const Lecture& lecture, const Storage& storage,
                              const Storage::Draft& draft) {
-  std::size_t bytes = 0;
+  if (lecture.captions.size() > kMaxTracks) throw too_many_captions();
+  Room stored;
+  std::size_t added = 0;
   for (const CaptionTrack& track : lecture.captions) {
-    bytes += room_taken_by(track, lecture, storage, draft);
-    if (lecture.captions.size() > kMaxTracks || bytes > kMaxCaptionTextBytes) {
-      throw TooManyCaptions(
-          fmt::format("a lecture may have {} caption tracks, of {} MiB together, "
-                      "where cues that overlap count repeatedly",
-                      kMaxTracks, kMaxCaptionTextBytes >> 20));
+    const Room room = room_taken_by(track, lecture, storage, draft);
+    if (is_new(draft, whole_file(track))) {
+      added += room.text_bytes + room.overlap_bytes;
+    } else {
+      stored.text_bytes += room.text_bytes;
+      stored.overlap_bytes += room.overlap_bytes;
     }
+    if (stored.text_bytes + added > kMaxCaptionTextBytes) throw too_many_captions();
   }
+  // Release 0.5.0 counted no overlaps. An edit is not to blame for a limit that was passed before.
+  const std::size_t before = stored.text_bytes + stored.overlap_bytes;
+  if (before <= kMaxCaptionTextBytes && before + added > kMaxCaptionTextBytes)
+    throw too_many_captions();
 }
 
 void fit_captions_to_trim(Lecture& lecture, const Storage& storage, const Storage::Draft& draft) {

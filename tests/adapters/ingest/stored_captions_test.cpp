@@ -101,6 +101,13 @@ TEST_F(StoredCaptions, TheOverlapsOfAllTracksCountTogether) {
       ThrowsMessage<std::runtime_error>(HasSubstr("16 MiB together")));
 }
 
+TEST_F(StoredCaptions, OverlapsThatAreStoredBeyondTheLimitKeepNoOtherLanguageOut) {
+  const LectureId id = old_lecture_with(overlapping_signs(1500), {"en", "de"}).id;
+  write_file(scratch / "given", to_webvtt({{0, 1000, "Hola"}}));
+  EXPECT_EQ(amend(folder, id, {.captions = {{scratch / "given", "es"}}}).lecture.captions.size(),
+            3);
+}
+
 TEST_F(StoredCaptions, NoCopyIsMadeOfStoredTracksThatOverlapTooMuchTogether) {
   const Lecture lecture = old_lecture_with(overlapping_signs(1500), {"en", "de"});
   const Unpacked unpacked{lecture, scratch};
