@@ -351,6 +351,14 @@ TEST_F(ViewingArchiveTest, AnOldSummaryIsShownForAsLongAsItIsStored) {
   EXPECT_FALSE(any_file_holds("edge of 1"));
 }
 
+// journal/bugs/upgrade-keeps-expired-summaries.md. It should be gone after its fourteenth day.
+TEST_F(ViewingArchiveTest, KnownBugASummaryThatNoStudioHasCountedBeginsItsDaysAgain) {
+  receive(batch(1, "17", kNow - 13 * kDay));
+  archive.file_batches(kNow - 13 * kDay);
+  pass(3 * 24h, [&] { expiry.forget_summaries(); });
+  EXPECT_THAT(archive.rows_of(1), SizeIs(1)) << "the bug no longer shows";
+}
+
 TEST_F(ViewingArchiveTest, AnErasureOfWhatAFastClockHasDatedSparesLaterViewings) {
   receive(batch(1, "17", kNow + 20 * kDay));
   archive.erase(1, kNow);
