@@ -332,6 +332,7 @@ class BucketTest(unittest.TestCase):
         cluster.run("lectures", "copy", old)
         self.assertEqual(cluster.run("lectures", "copy", old).stderr, "")
         cluster.run("lectures", "edit", 100000, "--release", "2999-01-01T00:00Z", "--media", old)
+        cluster.run("lectures", "edit", 100000, "--title", "Here")
         cluster.run("lectures", "remove", 100001, "--media", old)
         result = cluster.run("lectures", "copy", old, check=False)
         self.assertRegex(result.stderr, "(?s)100001 was removed.*100000: it differs")
@@ -417,6 +418,23 @@ class BucketTest(unittest.TestCase):
         cluster.run("lectures", "edit", 100000, "--title", "Here")
         cluster.run("lectures", "edit", 100000, "--title", "There", "--media", old)
         self.assertEqual((cluster.run("lectures", "copy", old, check=False).returncode, self.description()["title"]), (2, "Here"))
+
+    def test_a_second_copy_brings_more_edits_than_a_description_shows_and_undoes_none(self):
+        cluster, old = self.cluster, shutil.copytree(COURSES, self.folder / "old")
+
+        def copy_after_many_edits(title):
+            for _ in range(17):
+                cluster.run("lectures", "edit", 100000, "--title", title, "--media", old)
+            return cluster.run("lectures", "copy", old, check=False).returncode, self.description()["title"]
+
+        cluster.run("lectures", "copy", old)
+        self.assertEqual(copy_after_many_edits("First"), (0, "First"))
+        earlier = shutil.copytree(old, self.folder / "earlier")
+        self.assertEqual(copy_after_many_edits("Second"), (0, "Second"))
+        cluster.run("lectures", "copy", earlier, check=False)
+        self.assertEqual(self.description()["title"], "Second")
+        cluster.run("lectures", "edit", 100000, "--title", "Here")
+        self.assertEqual(copy_after_many_edits("Third"), (2, "Here"))
 
     def test_an_object_that_the_store_cannot_give_costs_one_lecture_at_most(self):
         self.cluster.run("lectures", "copy", COURSES)

@@ -109,6 +109,18 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.assertTrue(self.edit(hidden, {"release": "now"}).json["confirmed"])
         self.await_status(self.student, hidden, 200)
 
+    def test_a_restore_hides_a_lecture_that_was_brought_back_and_trimmed_since_the_backup(self):
+        lecture = self.lecture()
+        self.edit(lecture, {"removed": True})
+        backup = self.back_up()
+        self.edit(lecture, {"removed": False})
+        self.assertTrue(self.edit(lecture, {"trim": {"first": 50, "end": 200}}).json["confirmed"])
+        self.put_back(backup)
+        self.assertIn(str(lecture), self.cluster.run("lectures", "restored").stderr)
+        self.assertEqual(self.edit(lecture, {"removed": False}).status, 200)
+        self.await_status(self.teacher, lecture, 200)
+        self.assertEqual(self.watch(self.student, lecture).status, 403)
+
     # It runs last, by its name, as it leaves the shared cluster a second dead edge.
     def test_three_runs_after_a_restore_open_nothing_at_an_edge_with_an_old_copy(self):
         lecture = self.lecture()
@@ -221,6 +233,35 @@ class InABucket(InAFolder):
     def put_back(self, backup):
         self.store.empty()
         self.store.upload(backup)
+
+    def test_a_restore_opens_nothing_though_reads_lag(self):
+        for refilled in False, True:
+            with self.subTest(refilled=refilled):
+                lecture = self.ingest()
+                backup = self.back_up()
+                self.cluster.run("lectures", "edit", lecture, "--release", LATER)
+                stale = []
+
+                def lag(request):
+                    vars(request).pop("pass_on", None)
+                    if request.line != f"GET descriptions/{lecture}":
+                        return
+                    if not restored:
+                        stale[:] = [request.pass_on()] * 6
+                    if stale:
+                        answer = stale.pop()
+                        request.pass_on = lambda: answer
+
+                restored, way = False, Meddler(self.store.port, lag)
+                if refilled:
+                    self.store.request("DELETE", f"lectures/descriptions/{lecture}")
+                self.cluster.run("lectures", "original", lecture, self.folder / "none", via=way, check=False)
+                self.assertTrue(stale)
+                self.put_back(backup)
+                restored = True
+                self.assertIn(str(lecture), self.cluster.run("lectures", "restored", via=way).stderr)
+                self.await_status(self.teacher, lecture, 200)
+                self.assertEqual(self.watch(self.student, lecture).status, 403)
 
     def test_a_write_that_a_gateway_repeats_keeps_its_files_though_reads_lag(self):
         lecture = self.ingest()

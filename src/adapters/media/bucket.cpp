@@ -43,6 +43,11 @@ std::string copy_note_key(LectureId id) { return kCopyNotes + std::to_string(id)
 std::string copy_note(const Lecture& lecture) {
   return fmt::format("{:08x}", lecture.recording.standard().salt);
 }
+// Says that the lecture's last edit was made in the folder.
+std::string copied_edit_key(const Lecture& lecture) {
+  return fmt::format("{}.{:08x}", copy_note_key(lecture.id),
+                     lecture.edits.empty() ? 0 : lecture.edits.back());
+}
 
 std::uint32_t random_number() { return std::random_device()(); }
 
@@ -244,6 +249,16 @@ std::pair<Lecture, std::optional<std::string>> Bucket::describe_with_stamp(Lectu
   } catch (const std::exception& error) {
     throw Damaged(error.what(), object.tag);
   }
+}
+
+bool Bucket::confirm_read(LectureId id, const std::optional<std::string>& stamp) const try {
+  const std::string key = description_key(id);
+  if (!stamp) return !writer_.list(key).contains(key);
+  // Only a write's condition never lags. With the same bytes, a lagging read would pass for it.
+  const auto object = get(writer_, key);
+  return object && object->tag == stamp && put_if(key, object->bytes + '\n', stamp);
+} catch (const s3::Undecided&) {
+  return false;
 }
 
 std::optional<EditionNumber> Bucket::removal_of(LectureId id) const {
@@ -594,10 +609,17 @@ bool Bucket::carry_over(const MediaFolder& folder, LectureId id, bool present,
   return true;
 }
 
+bool Bucket::supersedes(const Lecture& lecture, const Lecture& stored) const {
+  if (descends_from(stored, lecture)) return false;
+  // A description shows only its last edits.
+  return descends_from(lecture, stored) ||
+         (stored.precedes(lecture.edition.number) && get(writer_, copied_edit_key(stored)));
+}
+
 bool Bucket::catch_up(const MediaFolder& folder, const Lecture& lecture, const Lecture& stored,
                       const std::optional<std::string>& tag) const {
   const LectureId id = lecture.id;
-  const bool behind = descends_from(lecture, stored) && !descends_from(stored, lecture);
+  const bool behind = supersedes(lecture, stored);
   if (!behind && content_of(lecture) == content_of(stored)) return false;
   if (lecture.edits.empty() || descends_from(stored, lecture)) {
     spdlog::warn("lecture {} differs from the folder's, and stays as it is in the bucket", id);
@@ -609,11 +631,12 @@ bool Bucket::catch_up(const MediaFolder& folder, const Lecture& lecture, const L
       if (!stored.files().contains(file))
         writer_.upload(file_key(id, file), folder.path_of(id) / file);
     }
+    writer_.put(copied_edit_key(lecture), "");
   }
   if (!behind || !commit(id, tag, [&](EditionNumber) { return as_copied(lecture); })) {
     throw std::runtime_error(
-        "it differs from the folder's, and may have changed in both; make the folder's changes in "
-        "the bucket too");
+        "it differs from the folder's, and may have changed in both; once the nodes use the "
+        "bucket, run `convoy lectures restored`, and make the folder's changes there too");
   }
   discard(id, stored.files(), lecture.files());
   return true;
@@ -621,6 +644,7 @@ bool Bucket::catch_up(const MediaFolder& folder, const Lecture& lecture, const L
 
 bool Bucket::copy(const std::filesystem::path& files, const Lecture& lecture) const {
   const LectureId id = lecture.id;
+  writer_.put(copied_edit_key(lecture), "");
   const bool created = create(files, lecture, [&](EditionNumber) { return as_copied(lecture); });
   if (created) writer_.put(copy_note_key(id), copy_note(lecture));
   if (claim_of(id) == kRemoved) {

@@ -25,6 +25,7 @@ class Bucket : public Storage {
   std::optional<EditionNumber> removal_of(LectureId id) const override;
   Lecture describe(LectureId id) const override;
   std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const override;
+  bool confirm_read(LectureId id, const std::optional<std::string>& stamp) const override;
   std::string read(LectureId id, const std::string& file) const override;
   std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                    std::size_t size) const override;
@@ -61,6 +62,9 @@ class Bucket : public Storage {
   // For one that was copied before, and is now `stored`. False if the folder has nothing newer.
   bool catch_up(const MediaFolder& folder, const Lecture& lecture, const Lecture& stored,
                 const std::optional<std::string>& tag) const;
+  // Whether the folder's `lecture` is later than `stored`, and would undo nothing that was done
+  // here.
+  bool supersedes(const Lecture& lecture, const Lecture& stored) const;
   // Whether the id is, or was, this lecture's. It takes an id that is free.
   bool claim_for_copy(const Lecture& lecture) const;
   // Throws Damaged if the store answers, but cannot give this object.

@@ -128,6 +128,10 @@ class Storage {
   virtual std::pair<Lecture, std::optional<std::string>> describe_with_stamp(LectureId id) const {
     return {describe(id), std::nullopt};
   }
+  // Whether a read that gave this stamp, or no description, did not lag. It may change the stamp.
+  virtual bool confirm_read(LectureId /*id*/, const std::optional<std::string>& /*stamp*/) const {
+    return true;
+  }
   virtual std::string read(LectureId id, const std::string& file) const = 0;
   virtual std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                            std::size_t size) const = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "adapters/uploads/objects.h"
 #include "app/commands/cluster_inquiry.h"
 #include "app/commands/tell_edges.h"
 
@@ -27,41 +28,55 @@ void keep_hidden(const Storage& storage, const Config& cluster, const Lecture& l
   announce_closing(cluster, lecture.id, hidden);
 }
 
-// Nothing if the backup lacks it.
-std::optional<Lecture> restored(const Storage& storage, LectureId id) try {
-  return storage.describe(id);
+struct Reading {
+  std::optional<Lecture> lecture;  // Nothing if the backup lacks it.
+  std::optional<std::string> stamp;
+};
+
+Reading read_restored(const Storage& storage, LectureId id) try {
+  const auto [lecture, stamp] = storage.describe_with_stamp(id);
+  return {lecture.edition.removed ? std::nullopt : std::optional(lecture), stamp};
 } catch (const NoSuchLecture&) {
-  return std::nullopt;
+  return {};
 } catch (const std::exception& error) {
   throw std::runtime_error(
       fmt::format("cannot tell whether lecture {} would open again: {}. Restore or remove it", id,
                   error.what()));
 }
 
-// An edge that confirms the generation has heard these too.
-void keep_closings(const Storage& storage, const Config& cluster, const Editions& known,
-                   EditionNumber generation) {
-  for (const auto& [id, newest] : known.lectures) {
-    const auto lecture = newest.closed == 0 ? std::nullopt : restored(storage, id);
-    if (!lecture || lecture->binned != 0) continue;
-    if (!lecture->precedes(newest.closed)) {
-      if (lecture->edition.number == newest.closed && lecture->release == kUnscheduled &&
-          lecture->first_release() == kUnscheduled) {
-        keep_hidden(storage, cluster, *lecture, generation);
-      }
-      continue;
-    }
-    if (newest.removed) {
-      fmt::print(stderr, "Lecture {}, {:?}, was deleted after the backup, and is back as it was.\n",
-                 id, lecture->title);
-      continue;
-    }
+// False if it has to read again, as what it read may be from before the restore.
+bool keep_closing(const Storage& storage, const Config& cluster, LectureId id,
+                  const Edition& newest, EditionNumber generation) {
+  const auto [lecture, stamp] = read_restored(storage, id);
+  if (!lecture) return storage.confirm_read(id, stamp);
+  if (!lecture->precedes(newest.closed)) {
+    const bool just_hidden = lecture->edition.number == newest.closed &&
+                             lecture->release == kUnscheduled &&
+                             lecture->first_release() == kUnscheduled;
+    if (!just_hidden) return storage.confirm_read(id, stamp);
+    keep_hidden(storage, cluster, *lecture, generation);
+  } else if (newest.removed) {
+    fmt::print(stderr, "Lecture {}, {:?}, was deleted after the backup, and is back as it was.\n",
+               id, lecture->title);
+  } else {
     const Edition hidden = hide(storage, id, generation);
     fmt::print(stderr,
                "Lecture {}, {:?}, was closed to some students after the backup. It is now hidden "
                "from all, until it is released again.\n",
                id, lecture->title);
     if (hidden.closed == hidden.number) announce_closing(cluster, id, hidden);
+  }
+  return true;
+}
+
+// An edge that confirms the generation has heard these too.
+void keep_closings(const Storage& storage, const Config& cluster, const Editions& known,
+                   EditionNumber generation) {
+  for (const auto& each : known.lectures) {
+    if (each.second.closed == 0) continue;
+    uploads::outwait_lag(fmt::format("a new description of lecture {}", each.first), [&] {
+      return keep_closing(storage, cluster, each.first, each.second, generation);
+    });
   }
 }
 
