@@ -13,4 +13,4 @@ An independent tester (a model) found it, and wrote this account.
 
 **Not fixed.** Naming the edge after a close too is not enough. A witness's word of the last 300 ms counts as proof, so an edge that has just been killed would pass for sound, and its victims would go on unsaved. The successor must first wait for a word that is newer than the request. That was not built.
 
-**Test.** `tests/open_bugs/cluster/own-outage-still-sends-back`, which is expected to fail.
+**Test.** "a recovery after a closed connection does not ask whether its edge is sound", under `KnownBug` in `web/test/connections.test.ts`. The tester's script later showed it in none of four runs: in the one that was traced, the player had doubted its edge before the reset came.
