@@ -66,6 +66,7 @@ test_shipping() {
   # Configuring again would rewrite files that the steps beside this one read.
   cmake --build build --target deb
   tests/shipping/package_test.sh build
+  tests/shipping/maintainer_test.sh
   tests/shipping/hosts_test.sh build/convoy
   python3 -B tests/shipping/test_verdict.py
   tests/shipping/verdict_test.sh build/convoy
