@@ -11,4 +11,4 @@ An independent tester (a model) found it, on the real programs. A release was pu
 
 **What is left.** A description that both reads and listings still miss counts as absent from the backup. Only creating an object there could prove its absence, and that could get in the way of the restore.
 
-**Test.** `test_a_restore_opens_nothing_though_reads_lag` in `tests/library/test_own_library.py`.
+**Test.** `test_a_restore_opens_nothing_though_reads_lag` in `tests/library/test_own_library.py`. `test_known_bug_a_restore_opens_a_lecture_that_listings_miss_too` shows what is left.

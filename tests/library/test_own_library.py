@@ -263,6 +263,22 @@ class InABucket(InAFolder):
                 self.await_status(self.teacher, lecture, 200)
                 self.assertEqual(self.watch(self.student, lecture).status, 403)
 
+    def test_known_bug_a_restore_opens_a_lecture_that_listings_miss_too(self):
+        """journal/bugs/restored-trusts-lagging-read.md"""
+        lecture = self.ingest()
+        backup = self.back_up()
+        self.cluster.run("lectures", "edit", lecture, "--release", LATER)
+        self.put_back(backup)
+
+        def lag(request):
+            if request.line == f"GET descriptions/{lecture}":
+                return 404, b"<Error><Code>NoSuchKey</Code></Error>"
+            if request.line.endswith(f"prefix=descriptions%2F{lecture}"):
+                return 200, b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+
+        self.assertNotIn(str(lecture), self.cluster.run("lectures", "restored", via=Meddler(self.store.port, lag)).stderr)
+        self.await_status(self.student, lecture, 200)
+
     def test_a_write_that_a_gateway_repeats_keeps_its_files_though_reads_lag(self):
         lecture = self.ingest()
         old = self.store.request("GET", f"lectures/descriptions/{lecture}").stdout.encode()
