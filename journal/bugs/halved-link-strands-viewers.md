@@ -1,7 +1,7 @@
 # A lone edge's halved link stays full, and a few who are shed never hear it
 
-**State:** open, and rarer. [The trace](../jammed-links.md#the-halved-link-traced) found other causes than this page guesses
-**Cost:** Those who stay lose the rate for 10 s or more, at worst to the end of the run. Up to six others get no more frames and no `detached`
+**State:** fixed in simulation, and kept in the few real runs that were made. See [the fix](#the-fix). Those who stay [still lose the rate](K17.md) at first
+**Cost:** A node also refuses newcomers while a full queue drops its packets. After a collapse to a seventh, an edge may shed twice and keep a fifth of those who would fit
 
 The audit's `letting-go` shows it, with 1,200 viewers. The link halves at 21 s, and must have settled by 31 s. [Jammed links](../jammed-links.md) has the design.
 This comes from reading the code, twelve runs' summaries, and the full records of two of them. Nothing was run for it. Rows about the class count its 900 viewers.
@@ -54,3 +54,19 @@ Frames fell to a quarter, 400 to 570 viewers were admitted anew each second at f
 
 Two causes fit by reading. Viewers who dial the same edge anew count as victims, so `Room::expect_victims` can renew its patience without end. And their old connections leave `LinkWatch`'s sample before they show a rise.
 The edge knows when a recovery replaces one of its own connections, and could count that as trouble instead. The runs that were to narrow the link got no cores, and nothing was changed.
+
+## The fix
+
+The simulator shows it too, once the link falls to 15%: with one seed of three, 81 viewers were still on a link for 15 at the end. A trace showed a backlog of up to 5 s and no trouble, as no connection lived to show two rises.
+
+| Change | Test that fails without it |
+|---|---|
+| A backlog that stays deeper than 920 ms while bytes get through is trouble. This is what cured the simulation, and the other rows alone did not | `Shortage.ALoneEdgeWhoseLinkCollapsesShedsUntilTheRestFit` |
+| So is a queue that cannot grow, and drops packets | `RoomOnAFullLink.StaysClosedWhileAQueueThatCannotGrowDropsPackets` |
+| Victims put a verdict off only after 3 s with no trouble | `RoomOnAFullLink.GivesAVerdictThoughItsPlayersKeepDiallingAnew` |
+| One who dials anew takes their place along, and is no victim | `AJammedLink.OneWhoDialsAnewKeepsTheirPlaceThoughTheRoomHasShrunk` |
+| One who was due to go, and is not known to have heard it, is told however late they come | `AJammedLink.OneWhoWasDiallingThroughoutTheSheddingIsToldOnceThatTheyAreLetGo` |
+
+[A rush on overstated links](../going-on-unsaved.md#a-link-that-stays-full) (K38) had the same cause. It stayed full with one seed of three, and now settles with six of six.
+The audit's `letting-go` is now kept with seed 7 at `--scale 0.4`, and `letting-go-unsaved` with seed 2 at 0.3. `letting-go` with seed 1 at 0.3 **failed** by one window of one viewer, at 31.1 s. All three gave a verdict and stranded nobody, on a busy machine.
+The verdict had been missing in about one run in seven, so a few runs prove little.

@@ -323,6 +323,31 @@ TEST(Shortage, ALoneEdgeWhoseLinkCollapsesShedsUntilTheRestFit) {
   }
 }
 
+// All edges lose most of their cores. Each stalls in turn, and its viewers come to the others as
+// victims. This counts those who are still cut off from 15 s later, in three runs.
+std::uint64_t cut_short_long_after_a_collapse() {
+  std::uint64_t count = 0;
+  for (const std::uint32_t seed : {1, 2, 3}) {
+    Crowded crowded(kEdgeCore, kNodes, 3, seed);
+    for (Node& edge : crowded.cluster.edges) crowded.leave(edge, 0.3);
+    crowded.simulation.run_until(kEvent + 15s);
+    const std::uint64_t before = total(crowded.cluster, &EdgeStats::cut_short);
+    crowded.simulation.run_until(kEnd - 1s);
+    count += total(crowded.cluster, &EdgeStats::cut_short) - before;
+    EXPECT_GE(crowded.playing(), 0.3 * kNodes * kNodeHolds / 3) << seed;
+  }
+  return count;
+}
+
+TEST(Shortage, CollapsedEdgesDoNotKeepTakingEverybodyBack) {
+  EXPECT_LT(cut_short_long_after_a_collapse(), kNodes * kNodeHolds);
+}
+
+TEST(KnownBug, CollapsedEdgesHaveNotSettledAfterFifteenSeconds) {
+  const std::uint64_t cut_short = cut_short_long_after_a_collapse();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cut_short, 0), "cut_short");
+}
+
 // As with TCP, one edge's flow bears the whole of the server's backlog.
 TEST(Shortage, AWayThatARushOverfillsIsShedAlone) {
   Simulation simulation(kSeed, {.edges = 2,

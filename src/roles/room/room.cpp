@@ -32,6 +32,10 @@ constexpr double kHiccupCarries = 0.55;
 // room to dial anew. If not even this fits, the next verdict finds that.
 constexpr double kFitsAfterCollapse = 0.4;
 
+// One or two may be stalls of the machine, which leave the node less than this share of it.
+constexpr int kTurnsOfACollapse = 3;
+constexpr double kBusyProcessor = 0.25;
+
 double share_of_a_byte(const Usage& usage) {
   return usage.link_bytes_per_second > 0 ? 1 / usage.link_bytes_per_second : 0;
 }
@@ -86,7 +90,7 @@ bool Room::look(Time now, const Carried& carried) {
   // A delay is no trouble, but what gets through is measured from its start, in case it grows.
   const bool calm = trouble_ == 0s && !links_.delayed();
   if (calm || now < patient_until_) start_afresh();
-  return troubled && judge_backlog(carried.flowing);
+  return judge_turns(elapsed, carried.flowing) || (troubled && judge_backlog(carried.flowing));
 }
 
 bool Room::backlogged() const {
@@ -137,6 +141,30 @@ void Room::start_afresh() {
   before_trouble_ = *totals_;
   most_behind_ = 0;
   offered_ = fits_ = {};
+}
+
+// Such a node stalls and loses its work before a backlog can be measured. Unless it learns from
+// that, it takes as much again, as owed demand.
+bool Room::judge_turns(Duration turn, const Work& flowing) {
+  const bool overlong = turn > promise::kCoveredDelay && long_turns_.most_work > 0 &&
+                        usage_.saturated && usage_.processor > kBusyProcessor;
+  if (!overlong) {
+    long_turns_ = {.since = totals_->time, .most_work = flowing.processor};
+    return false;
+  }
+  const double offered = long_turns_.most_work = std::max(long_turns_.most_work, flowing.processor);
+  const Duration lasted = totals_->time - long_turns_.since;
+  if (++long_turns_.count < kTurnsOfACollapse || lasted < kLasting) return false;
+  // While its work flows on, the backlog gives the better measure.
+  if (flowing.processor > offered * kFitsAfterCollapse) return false;
+  spdlog::warn("for {:.1f} s the processor has been too busy to send any frame on time",
+               to_seconds(lasted));
+  // An overload that is known, and has not gone yet, confirms nothing.
+  if (processor_.overload(offered) * kUsableProcessor <= 1)
+    processor_.lower(offered, offered * kFitsAfterCollapse);
+  long_turns_ = {.since = totals_->time, .most_work = flowing.processor};
+  patient_until_ = totals_->time + promise::kRecovery;
+  return true;
 }
 
 bool Room::judge_backlog(const Work& flowing) {

@@ -80,12 +80,21 @@ class Room {
     double requests = 0;
   };
 
+  // The node's latest turns, as far as each has kept it busy for longer than a viewer can cover.
+  struct LongTurns {
+    Time since;
+    int count = 0;
+    double most_work = 0;  // That flowed, in cores.
+  };
+
   // In each second since then, by the frames that were really moved.
   Work done_since(const Totals& then) const;
   void calibrate(double spared_processor);
   void start_afresh();
   // Lowers the capacity, and says so, once a backlog has lasted and still grows.
   bool judge_backlog(const Work& flowing);
+  // The same once turn after turn has been too long.
+  bool judge_turns(Duration turn, const Work& flowing);
 
   Gauges* gauges_;
   LinkWatch links_;
@@ -96,6 +105,7 @@ class Room {
   std::optional<Totals> totals_;
   Totals at_reading_;
   Totals before_trouble_;
+  LongTurns long_turns_;
   Duration trouble_{};      // How long it has lasted, less the time since in which it has not.
   double most_behind_ = 0;  // In seconds of work, during it.
   Work offered_;            // The most that flowed during it, in each second,

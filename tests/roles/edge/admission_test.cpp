@@ -542,6 +542,23 @@ TEST_F(ShowingAPassAgain, ToLoseItEarnsNoSecondOne) {
   EXPECT_EQ(streams_served(), 9U);
 }
 
+TEST_F(KnownBug, OvertakenRequestsHoldTheirSlotsUntilTheServerAnswers) {
+  start(1, 10);
+  world.host("stream0").set_distance(10ms);
+  for (Frame i = 0; i < 4; ++i) play(i * 5000);
+  world.run_for(2s);
+  Client& restless = clients.front();
+  for (Frame i = 0; i < 3; ++i) {
+    wire::Play faster = seek(restless, 50'000 + 100 * i);
+    faster.request += i;
+    faster.speed = 200;
+    restless.send(faster);
+    world.run_for(2ms);
+  }
+  world.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge->stats().refused_for.of(Shortage::kSlots), 0U), "kSlots");
+}
+
 TEST_F(KnownBug, WithNoDirectorAPassIsOwedAStreamOnEveryEdge) {
   fill_up_to_the_reserve();
   Host& host = world.host("other-edge", false);

@@ -126,6 +126,24 @@ struct FixedGauges : Gauges {
   Usage usage;
 };
 
+// Whether a room sheds after so many turns of 600 ms, in which it has used this share of its core.
+bool sheds_after_long_turns(int turns, double share) {
+  Paths paths(0);
+  FixedGauges gauges;
+  gauges.usage = {.processor = share, .saturated = true, .cores = 1};
+  Room room(paths, &gauges, {.least_links = 8});
+  bool shed = false;
+  for (int turn = 0; turn < turns; ++turn)
+    shed = room.look(paths.now += 600ms, {.flowing = {.processor = 0.5, .frames = 1000}}) || shed;
+  return room.look(paths.now += 600ms, {}) || shed;
+}
+
+TEST(Room, ShedsWhenTurnAfterTurnIsTooLongButNotForStallsOfItsMachine) {
+  EXPECT_TRUE(sheds_after_long_turns(3, 1));
+  EXPECT_FALSE(sheds_after_long_turns(2, 1));
+  EXPECT_FALSE(sheds_after_long_turns(10, 0.05));
+}
+
 // The load after a minute in which half of each resource was booked, and a tenth was used.
 Room::Load load_while_less_is_sent(double spared_processor) {
   Paths paths(0);
