@@ -1,16 +1,15 @@
-# A link that was used after the backup opened again
+# A link that was used after the backup opens again
 
-**State:** partly fixed
-**Cost:** a restore voids unused links too, and from then on a link needs an `iat`. Opening a link takes one more read, perhaps of another shard
+**State:** open
+**Cost:** none
 
-Shown by an independent tester (a model). The store was lost, a backup was restored, and the link signed somebody in again.
+Shown by an independent tester (a model). The store was lost, a backup was restored, and the link signed somebody in again. Its token also works in a player.
 
-**Cause.** Only the store knows which links were used, and it took having no record for "unused".
+**Cause.** Only the store knows which links were used, and edges cannot write to the ledger.
 
-**Fix.** `restore` first stores the time. A link with no record opens only if it was issued since. Every restore does so, as one into the same store cannot tell whether a shard has gone back.
+**Tried, and undone.** `restore` stored the time, and a link with no record opened only if it was issued since. That shut
+[every link without an `iat`](restore-shuts-links-without-iat.md), and [all new links after a restore under fast clocks](restore-under-fast-clock-shuts-links.md).
+A better choice of clock would not do: a new link from a platform whose clock is slow has the same claims as an old one. A fix needs a record of each use that outlives the store.
+Retiring the tokens' key shuts these links.
 
-**Test.** `LinksAfterARestore.OpenOnlyIfTheLostStoreCannotHaveSeenThem`.
-
-**What is left.** Until the restore, the new store looks like a new installation, and opens the link. And the link's token, copied into a player of one's own, works until it expires.
-Nothing tells it from the tokens that course pages give their players, so refusing it would end every such viewing at each restore. Retiring the tokens' key closes both.
-`tests/open_bugs/cluster/K26-spent-links-token-plays-after-restore` shows the second.
+**Tests.** `K26-spent-link-opens-after-restore` and `K26-spent-links-token-plays-after-restore`, in `tests/open_bugs/cluster`, show it.

@@ -63,7 +63,7 @@ void Doorkeeper::exchange(const net::HttpRequest& request, const net::HttpReply&
   // Two that reach the store together would only hold each other up.
   if (!exchanging_.insert(link).second) return reply(cannot_exchange());
   store::use_link(
-      net::EventLoop::now(), store_, grant->proof, *attempt,
+      net::EventLoop::now(), store_, link, grant->proof.expiry_s, *attempt,
       [this, reply, link, token = std::string(request.bearer_token())](std::optional<bool> first) {
         exchanging_.erase(link);
         if (!first) return reply(cannot_exchange());

@@ -399,7 +399,6 @@ Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
   if (job.renames) backup.erasures.clear();  // Their hashes may be other students' here.
   const Fact latest_sign_outs = merged(Fact(), ledger.sign_outs());
   co_await share_sign_outs(session, latest_sign_outs.entries);
-  co_await void_earlier_links(session);
   co_await job.mend_erasures();
   Task<> page;  // Two are under way, so that the replicas work while this does.
   for (std::optional<std::string> entries = next(); entries; entries = next()) {

@@ -12,8 +12,6 @@ using enum PositionStore::Urgency;
 
 // No student's id has a control character.
 PositionKey key_of_link(std::uint64_t link) { return {fmt::format("\037link {:016x}", link)}; }
-// Entry 0 is a time. Links from before it may have been used, though the store does not know.
-PositionKey key_of_lost_links() { return {"\037lost links"}; }
 
 // A link's fact holds how far each attempt has come in a race (journal/one-time-links.md). Everyone
 // moves the leader on, and one that is two steps ahead of all others has won.
@@ -26,15 +24,6 @@ struct Race {
   std::uint64_t attempt = 0;
   std::function<void(std::optional<bool>)> done;
   int writes_left = 12;
-
-  void begin(Time now, const Fact& entry, WallTime issued) {
-    store.submit(now, {key_of_lost_links()},
-                 [race = *this, entry, issued](Time then, const Result& lost) mutable {
-                   if (!lost.quorum) return race.done(std::nullopt);
-                   if (issued < lost.fact.value_or(Fact()).entries[0]) return race.done(false);
-                   race.write(then, entry);
-                 });
-  }
 
   // Two quorums share a replica. So of two facts whose writes found nothing new, one has all of the
   // other, and only such a fact is acted on.
@@ -66,18 +55,16 @@ struct Race {
 
 PositionKey key_of_sign_outs() { return {"\037sign-outs"}; }
 
-void use_link(Time now, PositionStore& store, const Proof& proof, std::uint64_t attempt,
-              std::function<void(std::optional<bool>)> done) {
-  const PositionKey key = key_of_link(proof.link);
+void use_link(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
+              std::uint64_t attempt, std::function<void(std::optional<bool>)> done) {
   // A day more, for the edges' clocks.
-  const Fact entry{{{attempt, Race::kStart + 1}}, static_cast<Day>(proof.expiry_s * 1s / 24h + 1)};
+  const Fact entry{{{attempt, Race::kStart + 1}}, static_cast<Day>(expiry_s * 1s / 24h + 1)};
   // The read keeps late attempts out of the fact, and an outage from leaving a link half used.
-  store.submit(now, {key},
-               [race = Race{store, key, attempt, std::move(done)}, entry, proof](
+  store.submit(now, {key_of_link(link)},
+               [race = Race{store, key_of_link(link), attempt, std::move(done)}, entry](
                    Time then, const Result& held) mutable {
                  if (!held.quorum) return race.done(std::nullopt);
-                 held.fact ? race.write(then, *held.fact)
-                           : race.begin(then, entry, proof.issued_us);
+                 race.write(then, held.fact.value_or(entry));
                });
 }
 
@@ -111,14 +98,6 @@ Task<SignOuts> share_sign_outs(Session& session, SignOuts known) {
   if (!known.empty()) news = Fact{std::move(known)};
   const Result all = co_await session.ask(key_of_sign_outs(), news);
   co_return all.fact.value_or(Fact()).entries;
-}
-
-Task<> void_earlier_links(Session& session) {
-  session.set_activity("waiting for a quorum of the shard that says which links are void");
-  // A platform gives `iat` in whole seconds.
-  constexpr WallTime kSecond = 1s / 1us;
-  const Fact lost{{{0, session.clock(session.now, key_of_lost_links()) / kSecond * kSecond}}};
-  co_await session.ask(key_of_lost_links(), lost);
 }
 
 Session::Command sign_out(Session& session, std::uint64_t student, Duration longest_life) {

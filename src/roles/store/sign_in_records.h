@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/core/grant.h"
 #include "roles/store/session.h"
 
 namespace convoy::store {
@@ -13,11 +12,11 @@ namespace convoy::store {
 using SignOuts = std::map<std::uint64_t, std::uint64_t>;
 PositionKey key_of_sign_outs();
 
-// True if `attempt`, a random number, wins that link, as exactly one does unless it is void. It may
-// be repeated. Nothing if that is not yet decided, as without a quorum. The record is kept until
-// the link expires.
-void use_link(Time now, PositionStore& store, const Proof& proof, std::uint64_t attempt,
-              std::function<void(std::optional<bool>)> done);
+// True if `attempt`, a random number, wins that link, as exactly one does. It may be repeated.
+// Nothing if that is not yet decided, as without a quorum. The record is kept until the link
+// expires.
+void use_link(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
+              std::uint64_t attempt, std::function<void(std::optional<bool>)> done);
 // Nothing if it cannot be known.
 void find_link(Time now, PositionStore& store, std::uint64_t link,
                std::function<void(Time, std::optional<bool> used)> done);
@@ -28,8 +27,6 @@ void share_sign_outs(Time now, PositionStore& store, SignOuts known,
 
 // For commands.
 Task<SignOuts> share_sign_outs(Session& session, SignOuts known = {});
-// For a store that may have lost records of used links: none that was issued so far opens.
-Task<> void_earlier_links(Session& session);
 // It displaces no sign-out that is younger than the longest life of a token.
 Session::Command sign_out(Session& session, std::uint64_t student, Duration longest_life);
 

@@ -17,7 +17,6 @@ class ShuffledStore final : public PositionStore {
       : random_(seed), replicas_{held, held, held} {}
 
   void submit(Time now, Request request, Callback done) override {
-    if (!request.key.student.starts_with("\037link ")) return done(now, {.quorum = true});
     const auto answers = std::make_shared<std::vector<Fact>>();
     for (Fact& replica : replicas_) {
       on_the_way_.emplace_back([=, this, &replica] {
@@ -36,7 +35,7 @@ class ShuffledStore final : public PositionStore {
   std::set<std::uint64_t> open(const std::vector<std::uint64_t>& attempts) {
     std::set<std::uint64_t> winners;
     const std::function<void(std::uint64_t)> ask = [&](std::uint64_t attempt) {
-      use_link({}, *this, {.link = 7}, attempt, [&, attempt](std::optional<bool> won) {
+      use_link({}, *this, 7, 0, attempt, [&, attempt](std::optional<bool> won) {
         if (!won) return ask(attempt);
         if (*won) winners.insert(attempt);
       });
@@ -71,33 +70,27 @@ TEST(LinkRace, ALinkThatAnEarlierReleaseRecordedGetsNoNewWinner) {
   EXPECT_TRUE(ShuffledStore(0, {{{1, 1}, {2, 1}}}).open({2, 3}).empty());
 }
 
-std::optional<bool> open_link(testing::OperatedStore& store, const Proof& proof,
-                              std::uint64_t attempt) {
-  std::optional<bool> won;
-  store.await([&](Time now) {
-    use_link(now, store.client, proof, attempt, [&](std::optional<bool> answer) { won = answer; });
-  });
-  return won;
-}
-
-TEST(LinksAfterARestore, OpenOnlyIfTheLostStoreCannotHaveSeenThem) {
+TEST(LinksAfterARestore, OpenUnlessTheyAreKnownToBeUsedWhateverTheClocksSay) {
   testing::OperatedStore lost;
   const WallTime monday = lost.clock();
-  const std::uint64_t expiry = (monday * 1us + 72h) / 1s;
-  const Proof known{.link = 1, .issued_us = monday, .expiry_s = expiry};
-  const Proof dated{.link = 2, .issued_us = monday + 1h / 1us, .expiry_s = expiry};
-  const Proof undated{.link = 3, .expiry_s = expiry};
-  ASSERT_EQ(open_link(lost, known, 1), true);
+  const auto open = [&](testing::OperatedStore& store, std::uint64_t link, std::uint64_t attempt) {
+    std::optional<bool> won;
+    store.await([&](Time now) {
+      use_link(now, store.client, link, (monday * 1us + 60 * 24h) / 1s, attempt,
+               [&](std::optional<bool> answer) { won = answer; });
+    });
+    return won;
+  };
+  ASSERT_EQ(open(lost, 1, 1), true);
   const testing::Pages backup = lost.back_up();
-  for (const Proof& link : {dated, undated}) ASSERT_EQ(open_link(lost, link, 1), true);
 
   testing::OperatedStore fresh;
-  fresh.set_clock(monday + 24h / 1us);
-  const Proof later{.link = 4, .issued_us = fresh.clock(), .expiry_s = expiry};
+  fresh.set_clock(monday + 30 * 24h / 1us);
   fresh.restore(backup);
-  for (const Proof& link : {known, dated, undated}) EXPECT_EQ(open_link(fresh, link, 2), false);
-  EXPECT_EQ(open_link(fresh, known, 1), true) << "the winner's retry";
-  EXPECT_EQ(open_link(fresh, later, 1), true);
+  fresh.set_clock(monday + 1h / 1us);
+  EXPECT_EQ(open(fresh, 1, 2), false);
+  EXPECT_EQ(open(fresh, 1, 1), true) << "the winner's retry";
+  EXPECT_EQ(open(fresh, 2, 1), true);
 }
 
 }  // namespace
