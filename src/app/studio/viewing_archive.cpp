@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/media/in_parallel.h"
+#include "app/studio/figure_table.h"
 #include "app/studio/viewing_keys.h"
 
 namespace convoy::studio {
@@ -262,13 +263,19 @@ viewings::LectureFigures ViewingArchive::figures_of(LectureId lecture) const {
 
 viewings::LectureFigures ViewingArchive::disclose_figures(LectureId id,
                                                           const media::Lecture& lecture,
-                                                          const std::string& course) const {
+                                                          const std::string& course) const try {
   viewings::LectureFigures stored;
   change<viewings::LectureFigures>(objects_, figures_key(id), [&](auto& kept) {
     const bool changed = disclose(kept, lecture, course);
     stored = kept;
     return changed;
   });
+  return stored;
+} catch (const std::exception& error) {
+  viewings::LectureFigures stored = figures_of(id);
+  // With nothing disclosed, it would say that too few have watched.
+  if (figure_table(stored, lecture, course).at("hidden").get<bool>()) throw;
+  spdlog::warn("the figures of lecture {} stay as they were last read: {}", id, error.what());
   return stored;
 }
 

@@ -391,5 +391,24 @@ TEST_F(ViewingArchiveTest, TwoReadingsOfTheFiguresDifferByFiveStudentsOrNone) {
   EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 15);
 }
 
+TEST_F(ViewingArchiveTest, ALibraryThatTakesNoWritesShowsTheFiguresThatWereSeenBefore) {
+  const auto watch_then_refuse_writes = [&] {
+    for (const int student : {1, 2, 3, 4, 5}) receive(batch(student));
+    archive.file_batches(kNow);
+    objects.before_write = [] { throw std::runtime_error("read-only"); };
+  };
+  const auto read = [&] {
+    return figure_table(archive.disclose_figures(kLecture, lecture, "17"), lecture, "17");
+  };
+  watch_then_refuse_writes();
+  EXPECT_THROW(read(), std::runtime_error) << "it must not say that too few have watched";
+  objects.before_write = [] {};
+  const nlohmann::json before = read();
+  watch_then_refuse_writes();
+  EXPECT_EQ(read(), before);
+  objects.before_write = [] {};
+  EXPECT_EQ(read().at("spans").at(0).at("watched"), 10);
+}
+
 }  // namespace
 }  // namespace convoy::studio

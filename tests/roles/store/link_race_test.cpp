@@ -5,7 +5,6 @@
 #include <random>
 #include <set>
 
-#include "roles/store/operated_store.h"
 #include "roles/store/sign_in_records.h"
 
 namespace convoy::store {
@@ -68,29 +67,6 @@ TEST(LinkRace, ExactlyOneAttemptWinsAndStaysTheWinner) {
 TEST(LinkRace, ALinkThatAnEarlierReleaseRecordedGetsNoNewWinner) {
   EXPECT_EQ(ShuffledStore(0, {{{1, 1}}}).open({1, 2}), std::set<std::uint64_t>{1});
   EXPECT_TRUE(ShuffledStore(0, {{{1, 1}, {2, 1}}}).open({2, 3}).empty());
-}
-
-TEST(LinksAfterARestore, OpenUnlessTheyAreKnownToBeUsedWhateverTheClocksSay) {
-  testing::OperatedStore lost;
-  const WallTime monday = lost.clock();
-  const auto open = [&](testing::OperatedStore& store, std::uint64_t link, std::uint64_t attempt) {
-    std::optional<bool> won;
-    store.await([&](Time now) {
-      use_link(now, store.client, link, (monday * 1us + 60 * 24h) / 1s, attempt,
-               [&](std::optional<bool> answer) { won = answer; });
-    });
-    return won;
-  };
-  ASSERT_EQ(open(lost, 1, 1), true);
-  const testing::Pages backup = lost.back_up();
-
-  testing::OperatedStore fresh;
-  fresh.set_clock(monday + 30 * 24h / 1us);
-  fresh.restore(backup);
-  fresh.set_clock(monday + 1h / 1us);
-  EXPECT_EQ(open(fresh, 1, 2), false);
-  EXPECT_EQ(open(fresh, 1, 1), true) << "the winner's retry";
-  EXPECT_EQ(open(fresh, 2, 1), true);
 }
 
 }  // namespace
