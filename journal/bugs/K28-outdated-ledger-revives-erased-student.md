@@ -7,7 +7,7 @@ Shown by an independent tester (a model). The ledger is copied with a backup, a 
 
 **Cause.** The new disks, the backup and the copy have the same bytes whether or not she was erased. Only a record that outlives the loss can tell.
 
-**Fix.** A command that writes the ledger notes a hash of its last line in etcd, under the store's name. `restore` refuses a ledger that lacks a line which was noted for the backup's store or a later one.
+**Fix.** A command that writes the ledger notes [its erasures and sign-outs](backup-vouches-for-outdated-ledger.md) in etcd, under the store's name. `restore` refuses a ledger that lacks a line which was noted for the backup's store or a later one.
 A single note would not do: the first nightly backup of the new, empty store would overwrite it. Copying the missing lines back was rejected, as a line's place in the ledger says which backups it covers.
 
 **Test.** `StoreCommands.AnOutdatedCopyOfTheLedgerIsRefusedUntilItsOwnStoreHasMendedIt`.

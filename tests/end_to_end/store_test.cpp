@@ -198,6 +198,44 @@ TEST_F(StoreCommands, AnOutdatedCopyOfTheLedgerIsRefusedUntilItsOwnStoreHasMende
   EXPECT_EQ(resume(positions_), positions_);
 }
 
+TEST_F(StoreCommands, ABackupOfAStoreThatLostAnErasureDoesNotVouchForAnOutdatedLedger) {
+  namespace fs = std::filesystem;
+  const auto in = [&](const std::string& name) { return (folder_.path() / name).string(); };
+  const auto positions = [&](std::vector<std::string> words) {
+    words.insert(words.begin(), {"positions", "--config", cluster_.config_file()});
+    words.insert(words.end(), {"--ledger", in("kept")});
+    return convoy(words);
+  };
+  const auto with_store_stopped = [&](const auto& change) {
+    for (const std::string& name : cluster_.probe().names("store")) {
+      cluster_.inject(name, SIGKILL);
+      cluster_.stop(name);
+      change(cluster_.config().nodes.at(name).data, in("old-" + name));
+    }
+    cluster_.start_all();
+  };
+  ASSERT_EQ(positions({"backup", in("monday")}).exit_code, 0);
+  fs::copy(in("kept"), in("copy"));
+  with_store_stopped([](const fs::path& disk, const fs::path& old) {
+    fs::copy(disk, old, fs::copy_options::recursive);
+  });
+  ASSERT_EQ(positions({"erase", "student1", "--issuer", "none"}).exit_code, 0);
+  with_store_stopped([](const fs::path& disk, const fs::path& old) {
+    fs::remove_all(disk);
+    fs::rename(old, disk);
+  });
+  fs::rename(in("copy"), in("kept"));
+
+  EXPECT_EQ(positions({"backup", in("tuesday")}).exit_code, 3);
+  EXPECT_THAT(positions({"restore", in("monday")}).errors,
+              ::testing::HasSubstr("is an outdated copy"));
+
+  fs::remove(in("kept"));
+  ASSERT_EQ(positions({"erase", "nobody", "--issuer", "none", "--new-ledger"}).exit_code, 0);
+  EXPECT_EQ(positions({"backup", in("wednesday")}).exit_code, 0);
+  EXPECT_EQ(positions({"restore", in("wednesday")}).exit_code, 0);
+}
+
 TEST_F(StoreCommands, ABackupIntoAFolderRotatesOnlyItsOwnStoresAndIsReported) {
   namespace fs = std::filesystem;
   const fs::path backups = folder_.path() / "backups";

@@ -16,8 +16,9 @@ namespace {
 
 constexpr const char* kKey = "/convoy/v1/ledger";
 
-// A store has several marks if copies of its ledger were written apart.
-using Note = std::pair<std::uint64_t, std::vector<std::uint64_t>>;
+// The time of each student's latest erasure, and of their latest sign-out, under a hash.
+using Marks = std::map<std::uint64_t, WallTime>;
+using Note = std::pair<std::uint64_t, Marks>;
 
 // The oldest store comes first.
 std::vector<Note> read_notes(EtcdClient& etcd) {
@@ -25,31 +26,38 @@ std::vector<Note> read_notes(EtcdClient& etcd) {
   return text.empty() ? std::vector<Note>() : nlohmann::json::parse(text).get<std::vector<Note>>();
 }
 
-bool has_line(const Ledger& ledger, std::uint64_t mark) {
-  return std::ranges::count(ledger.marks(), mark) != 0;
+Marks marks_of(const Ledger& ledger) {
+  Marks marks = ledger.sign_outs().entries;
+  for (const auto& [student, time] : ledger.erasures_under({}))
+    marks[name_of(student).first] = time;
+  return marks;
+}
+
+Marks latest_of(Marks marks, const Marks& others) {
+  for (const auto& [hash, time] : others) marks[hash] = std::max(marks[hash], time);
+  return marks;
 }
 
 }  // namespace
 
-void note_ledger(const Config& config, const std::filesystem::path& path, std::uint64_t store,
-                 LedgerHas has) try {
-  if (config.cluster.etcd.empty()) return;
+bool note_ledger(const Config& config, const std::filesystem::path& path, std::uint64_t store,
+                 bool replaces_lost) try {
+  if (config.cluster.etcd.empty()) return true;
   // Or this note could overwrite that of a later line.
   const File file(path, O_RDONLY);
   file.lock(LOCK_SH);
-  const Ledger ledger = open_ledger(path);
+  const Marks held = marks_of(open_ledger(path));
   EtcdClient etcd(config);
   std::vector<Note> notes = read_notes(etcd);
   auto note = std::ranges::find(notes, store, &Note::first);
   if (note == notes.end()) note = notes.insert(note, {store, {}});
-  std::erase_if(note->second, [&](std::uint64_t mark) {
-    return has == LedgerHas::kAllOfTheStore || has_line(ledger, mark);
-  });
-  if (!ledger.marks().empty()) note->second.push_back(ledger.marks().back());
+  note->second = replaces_lost ? held : latest_of(held, note->second);
   etcd.put(kKey, nlohmann::json(notes).dump());
+  return note->second == held;
 } catch (const std::exception& error) {
   std::cerr << "until the next backup, a restore cannot tell this ledger from an older copy: "
             << error.what() << '\n';
+  return true;
 }
 
 void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up,
@@ -65,11 +73,9 @@ void require_current_ledger(const Config& config, const Ledger& ledger, std::uin
   }
   const auto own = std::ranges::find(notes, backed_up, &Note::first);
   if (own != notes.end()) notes.erase(notes.begin(), own);
+  const Marks held = marks_of(ledger);
   for (const auto& [store, marks] : notes) {
-    if ((store == present && store != backed_up) ||
-        std::ranges::all_of(marks, std::bind_front(has_line, std::cref(ledger)))) {
-      continue;
-    }
+    if ((store == present && store != backed_up) || latest_of(held, marks) == held) continue;
     throw std::runtime_error(fmt::format(
         "the ledger {} is an outdated copy, which lacks an erasure or a sign-out. Name the latest "
         "with --ledger FILE. If its store is intact, `backup` brings it up to date. Otherwise pass "

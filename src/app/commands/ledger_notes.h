@@ -6,16 +6,15 @@
 #include "roles/store/ledger.h"
 
 // Only something that outlives both a store and its ledger can show a copy of that ledger to be
-// outdated. So etcd has a note for each store, with the mark of the ledger's last line. No command
-// fails for want of etcd, but each says so.
+// outdated. So etcd has a note for each store, with a mark for each erasure and sign-out. No
+// command fails for want of etcd, but each says so.
 
 namespace convoy::store {
 
-enum class LedgerHas : std::uint8_t { kMore, kAllOfTheStore };
-
-// Call it when the store's ledger has been written.
-void note_ledger(const Config& config, const std::filesystem::path& path, std::uint64_t store,
-                 LedgerHas has);
+// Call it when the store's ledger has been written. False if it lacks something that was noted
+// before. That stays noted, unless the operator has just given the earlier ledger up for lost.
+bool note_ledger(const Config& config, const std::filesystem::path& path, std::uint64_t store,
+                 bool replaces_lost = false);
 // Throws std::runtime_error if it lacks a line that was noted in that store or a later one, and
 // that the `present` store cannot be trusted to know.
 void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up,

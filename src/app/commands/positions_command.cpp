@@ -121,9 +121,10 @@ std::string export_data(Console& console, const Config& config, const std::strin
 std::string erase_data(Console& console, const Config& config, const std::string& issuer,
                        const Student& student, const LedgerOptions& options) {
   Ledger ledger = open_ledger(options.path);
+  const bool replaces_lost = options.lost && !ledger.covers(find_layout(config).store, 0);
   std::string message =
       console.run(erase_student(console.session(), student, ledger, options.lost));
-  note_ledger(config, options.path, console.session().layout().store, LedgerHas::kMore);
+  note_ledger(config, options.path, console.session().layout().store, replaces_lost);
   try {
     erase_viewings(config, issuer, StudentId(without_prefix(student.stored_id)));
   } catch (const std::exception& error) {
@@ -145,10 +146,15 @@ std::string write_backup(Console& console, const Config& config, const std::stri
   file.finish();
   BackupSummary summary;
   summary.add(last_page);
-  if (summary.ledger_lines) {
-    note_ledger(config, options.path, console.session().layout().store, LedgerHas::kAllOfTheStore);
-  } else if (options.trouble.empty()) {
-    options.trouble = fmt::format("it is not at {}", options.path.string());
+  if (!summary.ledger_lines) {
+    if (options.trouble.empty())
+      options.trouble = fmt::format("it is not at {}", options.path.string());
+  } else if (!note_ledger(config, options.path, console.session().layout().store)) {
+    options.trouble = fmt::format(
+        "{} is an outdated copy, and the store could not give it all that it lacks. Put the latest "
+        "there, or erase and sign out those students again. Failing that, move it away, and begin "
+        "another with `erase --new-ledger`",
+        options.path.string());
   }
   if (path != kStandardStream) return message;
   std::cerr << message << '\n';

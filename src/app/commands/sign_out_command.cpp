@@ -43,8 +43,7 @@ Command::Action define(CLI::App& app) {
     const std::string to_do =
         console.run(sign_out_for_good(console.session(), auth::name_of_student(*student), ledger));
     std::cerr << to_do;
-    if (to_do.empty())
-      note_ledger(settings, ledger, console.session().layout().store, LedgerHas::kMore);
+    if (to_do.empty()) note_ledger(settings, ledger, console.session().layout().store);
     // A platform gives `iat` in whole seconds, so its tokens of this second are void too.
     std::this_thread::sleep_for(1s);
     std::cout << fmt::format(

@@ -75,7 +75,6 @@ bool Ledger::take(std::string_view line) {
     stores_[id].insert(time);
     return !words.fail();
   }
-  marks_.push_back(name_of(line).first);
   if (kind == "signed-out") {
     sign_outs_.entries[id] = std::max(sign_outs_.entries[id], time);
     return !words.fail();

@@ -60,8 +60,6 @@ class Ledger {
   // The time of each student's latest, by the name that the store gives them.
   const Fact& sign_outs() const { return sign_outs_; }
   std::size_t lines() const { return lines_; }
-  // A hash of each line with an erasure or a sign-out, in order.
-  const std::vector<std::uint64_t>& marks() const { return marks_; }
   Erasures erasures_under(const Naming& naming) const;
   // How many it has, and the last one's date.
   std::string describe() const;
@@ -86,7 +84,6 @@ class Ledger {
   std::map<std::uint64_t, std::size_t> first_lines_;  // Of each store.
   std::map<Naming, std::multimap<StudentId, Line>> erasures_;
   Fact sign_outs_;
-  std::vector<std::uint64_t> marks_;
   std::size_t lines_ = 0;
 };
 
