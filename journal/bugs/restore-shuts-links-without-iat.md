@@ -9,4 +9,4 @@ An independent tester (a model) found it, before any release had it. `iat` is op
 
 **Fix.** That fix is undone. Sparing only these links would have left [its trust in clocks](restore-under-fast-clock-shuts-links.md).
 
-**Test.** `LinksAfterARestore.OpenUnlessTheyAreKnownToBeUsedWhateverTheClocksSay`.
+**Test.** `SignIns.AfterARestoreANewLinkOpensWhateverItsDate`.

@@ -9,4 +9,4 @@ An independent tester (a model) found it, before any release had it. Two of five
 
 **Fix.** That fix is undone. Whichever clock dates the restore, a platform's may be behind it.
 
-**Test.** `LinksAfterARestore.OpenUnlessTheyAreKnownToBeUsedWhateverTheClocksSay`.
+**Test.** `SignIns.AfterARestoreANewLinkOpensWhateverItsDate`.

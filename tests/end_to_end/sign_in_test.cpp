@@ -1,10 +1,13 @@
 // Links that open once, and sign-ins that an operator ends, through faults of the store and edges.
 
+#include <absl/strings/escaping.h>
+
 #include <future>
 #include <thread>
 
 #include "adapters/auth/key_file.h"
 #include "adapters/auth/key_folder.h"
+#include "adapters/crypto/crypto.h"
 #include "adapters/net/fixture.h"
 #include "end_to_end/harness.h"
 
@@ -114,6 +117,30 @@ TEST_F(SignIns, OfTwoWhoOpenALinkTogetherExactlyOneIsSignedIn) {
     const int own = exchange(1, link, "1").status;
     EXPECT_EQ(own + rival.get(), 200 + 401);
   }
+}
+
+TEST_F(SignIns, AfterARestoreANewLinkOpensWhateverItsDate) {
+  using nlohmann::json;
+  const auto keys =
+      auth::read_token_keys(auth::KeyFolder{cluster_.config().keys.folder}.token_keys());
+  const auth::TokenKey& key = *auth::signing_key(keys, auth::Audience::kViewer);
+  const std::time_t now = std::time(nullptr);
+  const auto link_with = [&](json claims) {
+    claims.update({{"aud", "convoy"}, {"sub", "ada"}, {"exp", now + 3600}, {"lectures", "all"}});
+    const json header{{"alg", "HS256"}, {"kid", key.id}};
+    const std::string content =
+        absl::WebSafeBase64Escape(header.dump()) + "." + absl::WebSafeBase64Escape(claims.dump());
+    return content + "." + absl::WebSafeBase64Escape(crypto::hmac_sha256(key.secret, content));
+  };
+  const std::string used = link_with({{"jti", "used"}});
+  ASSERT_EQ(exchange(1, used, "1").status, 200);
+  const std::string backup = folder_.path() / "backup";
+  operate({"positions", "backup", backup});
+  operate({"positions", "restore", backup});
+  EXPECT_EQ(exchange(2, used, "2").status, 401);
+  EXPECT_EQ(exchange(1, link_with({{"jti", "undated"}}), "1").status, 200);
+  EXPECT_EQ(exchange(1, link_with({{"iat", now - 30 * 24h / 1s}}), "1").status, 200)
+      << "the store's clocks are ahead of the platform's";
 }
 
 TEST_F(SignIns, WithoutAQuorumALinkWaitsAndPlaybackGoesOn) {
