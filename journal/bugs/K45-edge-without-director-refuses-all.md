@@ -1,9 +1,9 @@
 # An edge with no director and no kept map refuses everyone
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** such an edge does not know that it, or a stream server, was drained
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger.** The director is dead. An edge starts with an empty data folder.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** A new edge during an outage of all directors.
 
-**Test.** `tests/open_bugs/cluster/K45-edge-without-director-refuses-all`, which is expected to fail.
+**Fix.** An edge that has kept no map starts from the edges and stream servers of its config. As before, it first waits 4 s for a director, and asks the others which lectures are closed.
+
+**Test.** `Membership.WithNoDirectorAndNoKeptMapAnEdgeUsesTheServersOfItsConfig`.

@@ -1,9 +1,9 @@
 # A cut that resets connections leaves the director's zone unsaved
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** while half of the zones have no edge that is heard, a killed node leaves the map after up to 1.8 s, and not 0.5
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger.** The first of three zones has the director, and three of the five edges and stream servers. It is cut from the others for 25 s, and the director's connections to them are reset at once (`ss -K`). Students reach all zones.
 
@@ -17,4 +17,7 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** One fault, such as a firewall that resets its sessions.
 
-**Test.** `tests/open_bugs/cluster/K51-reset-zone-stays-unsaved`, which is expected to fail.
+**Fix.** A director that hears no edge in half of the zones takes a closed link for silence, and no longer for a death. Its own edges then have the time to say that they are severed.
+It counts the zones of all edges that it knows, dead ones too.
+
+**Test.** `Roster.ZonesWhoseLinksAreAllResetStayUntilTheEdgesHereCanSayThatTheyAreSevered`.

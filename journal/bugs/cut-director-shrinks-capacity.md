@@ -1,9 +1,9 @@
 # A cut between the director and stream servers has newcomers refused beside idle servers
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger.** The elected director is cut from three of four stream servers of 20 slots. Edges reach all four throughout. Forty students then start different lectures.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** One partial cut of the control plane.
 
-**Test.** `tests/open_bugs/cluster/cut-director-shrinks-capacity`, which is expected to fail.
+**Fix.** That of [the servers that a director cannot hear](edge-drops-servers-that-director-cannot-hear.md). Their slots count for the reserve too.
+
+**Test.** `PartialMap.NewcomersGetTheSlotsOfServersThatTheDirectorCannotHear`.

@@ -1,9 +1,9 @@
 # Edges hang up on sound stream servers that the director cannot hear, so a crash strands viewers for good
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** an edge dials a server that is gone about once a second, for a day
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger.** The elected director is cut from two of three stream servers. Edges reach all three throughout. Five seconds later the third is killed.
 
@@ -17,4 +17,9 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** A partial cut of the control plane, and one crash.
 
-**Test.** `tests/open_bugs/cluster/edge-drops-servers-that-director-cannot-hear`, which is expected to fail.
+**Fix.** The map says which servers the director hears, and the edge's own link says which it can use. So a server that leaves the map is used as before while it answers,
+and is dialled for a day after it was last known. One that only leaves the edge's subset is still emptied and hung up on.
+
+**Test.** `PartialMap.VictimsGoOnFromServersThatTheDirectorCannotHear`.
+
+**Left.** An edge that starts during the cut knows only the servers of its map.

@@ -1,9 +1,9 @@
 # A director elected after a zone's loss leaves a third of the room unused
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** the record in etcd is rewritten when a room has changed by 5%, at most every 30 s
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger** Three zones have 60 slots each: north one large server, the others four of 15. North is killed, with the elected director.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary** Zones with machines of different sizes, and one fault.
 
-**Test.** `tests/open_bugs/core/new-director-misjudges-lost-zone`, which is expected to fail.
+**Fix.** The record in etcd now holds each node's measured room. Its `capacity` would not do, as an edge usually has none, and a link may be the limit.
+
+**Test.** `ZoneReserve.ANewDirectorKnowsHowLargeTheLostZoneWas`.

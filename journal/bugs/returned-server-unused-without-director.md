@@ -1,9 +1,9 @@
 # With no director, edges never dial a stream server that has come back, so the next crash strands viewers
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger.** One of two stream servers is killed. Two seconds later the only director dies, and that server is restarted. Six seconds later the other server is killed.
 
@@ -17,4 +17,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** Three faults, though they may be hours apart. An outage of etcd would do in place of a lone director.
 
-**Test.** `tests/open_bugs/cluster/returned-server-unused-without-director`, which is expected to fail.
+**Fix.** That of [the servers that a director cannot hear](edge-drops-servers-that-director-cannot-hear.md).
+
+**Test.** `PartialMap.AServerThatReturnsWhileThereIsNoDirectorIsUsed`.

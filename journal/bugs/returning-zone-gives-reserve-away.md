@@ -1,9 +1,9 @@
 # A returning zone gives the reserve to newcomers, so the next zone's loss strands viewers
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** a node that wakes while no director is elected admits fewer newcomers until one is
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger** Three zones' edges are full at 364 viewers, and more are waiting. West freezes for 8 s and wakes. Sixteen seconds later, with every node healthy, south is killed.
 
@@ -17,4 +17,9 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary** One zone fault in a full cluster. The excess lasts until students leave.
 
-**Test.** `tests/open_bugs/core/returning-zone-gives-reserve-away`, which is expected to fail.
+**Fix.** There were three causes. The director now forgets a node's booking when it returns. It reviews the levels before its first answer, which used to carry the level
+from while the zone was away: no reserve at all. And a node that has stalled for 1.8 s, or whose cut has healed, takes its last reported load off its own level until a director speaks.
+
+**Test.** `ZoneLevels.AReturningNodeIsNotGrantedTheLoadThatHasLeftIt`, and `ZoneReserve.ANodeThatWakesOrRestartsNeverOffersWhatItsVictimsHaveTaken`.
+
+**Left.** By reading: a stall of 1 to 2 s sends viewers away and keeps the node in the map. Its old level then holds until its next report, for up to 1.5 s.

@@ -1,9 +1,9 @@
 # A zone's return overfills the other zones' stream servers with padding
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** distant links to a slow or busy server are warmed later, or less, so a first lead-in there can take more round trips
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger** Three zones; stream servers have 30 Mbit/s, truly stated. The cluster is full. A zone 30 ms away is killed, which everybody survives. It is started again, with its four edges.
 
@@ -17,4 +17,8 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary** Any restart of distant edges beside full, slow links. With 100 Mbit/s and eight edges it held, in one run.
 
-**Test.** `tests/open_bugs/core/returning-zone-sheds-viewers`, which is expected to fail.
+**Fix.** All edges' padding together takes half of what the streams leave of the link, and none while the server is in trouble or in debt. No step is more than the link carries in a tick.
+
+**Test.** `Distance.PaddingTakesOnlyWhatALinkHasToSpare`.
+
+**Left.** A link whose rate is neither stated nor found sets no pace.

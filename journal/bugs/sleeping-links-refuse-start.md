@@ -1,9 +1,9 @@
 # One stalled server has a start refused, as the other distant servers' links are asleep
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger** Three idle stream servers are a round trip of 60 ms from two edges. One stalls for 550 ms as a student presses play.
 
@@ -17,4 +17,9 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary** One brief stall or freeze in a quiet cluster with central stream servers. K87 needs repeated stalls.
 
-**Test.** `tests/open_bugs/core/sleeping-links-refuse-start`, which is expected to fail.
+**Fix.** The roll is called up to a round trip before the first server is overdue, so the sleepers have answered when the stream may move.
+Asking a sleeper blindly, as 0.4.0 did, would lose the start when most have frozen unseen.
+
+**Test.** `Distance.ASleepingServerStartsTheStreamOfOneThatStalls`.
+
+**Left.** Beyond a round trip of about 80 ms, a second server cannot answer within the 300 ms.

@@ -1,9 +1,9 @@
 # In a nearly full cluster, streams never move back to their own zone's idle servers
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** newcomers may take the slots of the last second or two of such moves out of the reserve
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger** Three zones carry 117 of the 120 streams that they admit. North's two stream servers are drained, and undrained.
 
@@ -17,4 +17,7 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary** Maintenance, or a server's return, at the peak.
 
-**Test.** `tests/open_bugs/core/streams-stay-away-from-idle-home`, which is expected to fail.
+**Fix.** Where newcomers have no room, a move home may still fill a server to 95%. The director hears the two servers at different times, and meanwhile sees room that is not there.
+So an edge makes two such moves a second, or 1% of its streams if that is more.
+
+**Test.** `NearSources.StreamsComeHomeThoughNewcomersHaveNoRoom`.

@@ -4,12 +4,10 @@
 #include <sys/resource.h>
 #include <systemd/sd-daemon.h>
 
-#include <random>
-
 #include "adapters/auth/key_folder.h"
 #include "adapters/net/stall.h"
 #include "app/node/edge_threads.h"
-#include "app/node/memory_file.h"
+#include "app/node/membership.h"
 #include "app/node/node_identity.h"
 #include "app/node/numbers.h"
 #include "app/site/token_refusal.h"
@@ -50,12 +48,7 @@ double seconds_in(const timeval& time) {
 
 }  // namespace
 
-std::uint32_t Context::capacity() const {
-  if (addresses.role == "edge")
-    return addresses.capacity.value_or(config.edge.capacity.value_or(0));
-  if (addresses.role == "stream") return addresses.capacity.value_or(config.stream.slots);
-  return 0;
-}
+std::uint32_t Context::capacity() const { return configured_capacity(config, addresses); }
 
 std::vector<Address> Context::store_seeds() const {
   if (config.store.shards.empty()) throw std::runtime_error("the config needs store.shards");
@@ -66,30 +59,8 @@ std::vector<Address> Context::store_seeds() const {
 }
 
 MemberConfig Context::membership(NodeRole role) const {
-  if (config.cluster.directors.empty()) {
-    throw std::runtime_error("the config needs cluster.directors");
-  }
-  const bool proxied = role == NodeRole::kEdge && !config.proxy.url.empty();
-  const auto since_1970 =
-      std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
-  MemberConfig member{
-      .self = {.name = name,
-               .role = role,
-               .address = proxied ? proxy_address(config, addresses.zone) + "/edges/" + name
-                                  : addresses.advertise,
-               .admin_address = admin_address(addresses),
-               .capacity = capacity(),
-               .zone = addresses.zone},
-      .directors = config.cluster.directors,
-      .condition = &condition,
-      .clock_offset = since_1970 - net::EventLoop::now().time_since_epoch(),
-      .seed = std::random_device()(),
-      .reserve_nodes = config.cluster.reserve_nodes};
-  if ((role == NodeRole::kEdge || role == NodeRole::kStream) && !addresses.data.empty()) {
-    const auto file = std::make_shared<MemoryFile>(addresses.data);
-    member.memory = file->read();
-    member.remember = std::bind_front(&MemoryFile::write, file);
-  }
+  MemberConfig member = membership_of(config, name, role, addresses);
+  member.condition = &condition;
   return member;
 }
 

@@ -45,10 +45,14 @@ class EdgeDirectory {
   virtual std::uint64_t route_revision(const RouteKey& group) const = 0;
   // The subset of stream servers that this edge uses.
   virtual std::vector<StreamServerEntry> stream_servers() const = 0;
+  // No node of the map has this address. It may be only the director that cannot hear it.
+  virtual bool lacks(const Address& /*node*/) const { return false; }
   virtual bool draining() const = 0;
   // It drains, and takes no newcomers. One that is told to stop while no other edge has room still
   // does.
   virtual bool turns_newcomers_away() const { return draining(); }
+  // Only an operator's order keeps it from serving, so it takes victims whom no other edge does.
+  virtual bool is_last_resort() const { return false; }
   // It drains because it cannot save, while other edges can and have room.
   virtual bool stranded() const = 0;
   // It cannot save, and has heard nothing from most zones, or from anybody, for a second. Either

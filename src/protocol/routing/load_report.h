@@ -84,6 +84,9 @@ struct NodeLoad {
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
   Resources resources;
   double booked = 0;  // The share of its room that is taken or promised.
+
+  // Up to 0.4.0, a node states only what is used.
+  double booked_share() const { return booked > 0 || room == 0 ? booked : 1.0 * used / room; }
 };
 
 // The less of a node's measured room and its setting, where 0 is neither known nor set.

@@ -81,6 +81,11 @@ void Member::drain_self() {
   ++revision_;
 }
 
+bool Member::lacks(const Address& node) const {
+  return std::ranges::none_of(router_.map().nodes,
+                              [&](const auto& named) { return named.second.address == node; });
+}
+
 bool Member::has_refuge() const {
   return std::ranges::any_of(router_.edges(), [this](const NodeInfo& edge) {
     return edge.name != config_.self.name && !edge.draining && !edge.spent;
@@ -156,7 +161,9 @@ bool Member::others_have_room() const {
 }
 
 Time Member::poll(Time now) {
-  return std::min({consult_witnesses(now), tend_link(now), learn_without_director(now)});
+  if (now - control::kSilenceLimit > poll_due_) forfeit_zone_level();
+  return poll_due_ =
+             std::min({consult_witnesses(now), tend_link(now), learn_without_director(now)});
 }
 
 // An edge may have been down at a closing, so its own disk is not enough.
@@ -208,6 +215,7 @@ Time Member::consult_witnesses(Time now) {
   if (severed()) {
     spdlog::info("{} is no longer cut off from the other zones", config_.self.name);
     beyond_.reset();
+    if (!joined_) forfeit_zone_level();
     return next;
   }
   spdlog::warn("{} hears neither the store nor most zones: sending its viewers to try their edges",
@@ -257,7 +265,7 @@ Time Member::recall_map(Time now) {
     return kNever;
   if (now < first_poll_ + control::kTimeToFindDirector)
     return first_poll_ + control::kTimeToFindDirector;
-  spdlog::warn("{} hears no director; carrying on with the map from before its restart",
+  spdlog::warn("{} hears no director; carrying on with the nodes that it knows of",
                config_.self.name);
   ClusterMap map = config_.memory.map;
   (map.nodes[config_.self.name] = config_.self).draining = draining();
@@ -347,6 +355,13 @@ void Member::lose_director() {
   ++revision_;
 }
 
+// After a stall or a cut, the load that its level allowed for has gone to other nodes, and has
+// taken their part of the reserve. The director's next word replaces this.
+void Member::forfeit_zone_level() {
+  const double gone = std::exchange(reported_share_, 0);
+  if (zone_level_.share < 1) zone_level_.share = std::max(zone_level_.share - gone, 0.0);
+}
+
 void Member::keep_even_reserve() {
   newcomer_level_ = convoy::newcomer_level(
       std::vector<Holding>(router_.edges().size(), {.room = 1}), config_.reserve_nodes);
@@ -380,8 +395,9 @@ void Member::send(control::ToDirector& message) {
   network_.send(link_, Encoding::kBinary, make_bytes(message.SerializeAsString()));
 }
 
-control::Report Member::make_report(Time now) const {
+control::Report Member::make_report(Time now) {
   const NodeLoad load = source_.load ? source_.load(now) : NodeLoad{};
+  reported_share_ = load.booked_share();
   const auto streams = source_.streams ? source_.streams(now) : std::vector<StreamSample>{};
   control::Report report = control::encode(summarise_load(cluster_clock(now), load, streams));
   add_watched(report, watched_, streams);

@@ -76,10 +76,12 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   std::uint64_t revision() const override { return revision_; }
   std::uint64_t route_revision(const RouteKey& group) const override;
   std::vector<StreamServerEntry> stream_servers() const override { return stream_servers_; }
+  bool lacks(const Address& node) const override;
   bool draining() const override {
     return leaving_ || stranded_ || turned_away_ || drain_ordered();
   }
   bool turns_newcomers_away() const override;
+  bool is_last_resort() const override { return drain_ordered() && !leaving_ && !turned_away_; }
   bool stranded() const override { return stranded_; }
   bool severed() const override { return beyond_.has_value(); }
   bool others_can_save(Time now) const override { return witnesses_.others_can_save(now); }
@@ -149,11 +151,12 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   void hang_up_calls();
   void choose(Time now, LinkId link);
   void lose_director();
+  void forfeit_zone_level();
   void keep_even_reserve();
   void give_up_link(Time now, Duration pause = {});
   Duration redial_delay();
   void send(control::ToDirector& message);
-  control::Report make_report(Time now) const;
+  control::Report make_report(Time now);
   bool follow(Time now, const control::ToMember& message);
   void take_standing(Time now, const control::Standing& standing);
   void choose_stream_servers();
@@ -177,6 +180,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   Duration clock_offset_;
   double newcomer_level_ = 1;
   ZoneLevel zone_level_;
+  double reported_share_ = 0;  // Of its room.
   std::uint32_t crowded_from_ = 0;
   std::uint32_t surplus_ = 0;
   std::uint64_t revision_ = 1;
@@ -189,6 +193,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   LinkId link_ = 0;          // To the chosen director,
   std::size_t chosen_ = 0;   // who has this index.
   std::uint64_t beats_ = 0;
+  Time poll_due_ = kNever;
   Time first_poll_ = kNever;
   Time memory_due_{};  // When it may next differ from what is remembered.
   Time last_heard_{};

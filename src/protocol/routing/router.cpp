@@ -96,6 +96,11 @@ void Router::index_edges() {
   for (const auto& [name, node] : map_.nodes) {
     if (node.role == NodeRole::kEdge) edges_.push_back(node);
   }
+  const auto ordered = std::ranges::find_if(
+      edges_, [](const NodeInfo& edge) { return edge.draining && !edge.drain_passes; });
+  const bool lone = std::ranges::count(edges_, false, &NodeInfo::draining) == 1;
+  const Address last_resort = lone && ordered != edges_.end() ? ordered->address : Address();
+  if (std::exchange(last_resort_, last_resort) != last_resort) ++generation_;
   if (!std::ranges::all_of(edges_, &NodeInfo::draining)) {
     std::erase_if(edges_, [](const NodeInfo& edge) { return edge.draining; });
   }
@@ -300,6 +305,7 @@ const Router::Resolved& Router::resolve(const RouteKey& group) const {
     for (const auto edge : ranking(group.lecture, count)) {
       if (resolved.fallbacks.size() < count) resolved.fallbacks.push_back(edges_[edge].address);
     }
+    if (!last_resort_.empty()) resolved.fallbacks.push_back(last_resort_);
   }
   resolved.frames = 0;
   resolved.bands.clear();

@@ -134,6 +134,7 @@ class Router {
 
   // The last to fail. It may be back before a director lists it, so a lone edge's pages try it too.
   Address lost_edge_;
+  Address last_resort_;  // Beside a lone edge, one that an operator has drained.
   ClusterMap map_;
   std::vector<NodeInfo> edges_;
   std::vector<std::uint64_t> edge_hashes_;

@@ -124,12 +124,16 @@ bool Leader::take_hello(Time now, LinkId link, Peer& peer, const control::Hello&
   peer.role = node->role;
   const auto ordered =
       hello.has_drain_ordered() ? std::optional(hello.drain_ordered()) : std::nullopt;
+  const bool arrives = taken_over_ && !router_.map().nodes.contains(node->name);
   if (const LinkId replaced =
           roster_.join(now, *node, link, ordered, hello.order_version(), hello.process());
       replaced != 0) {
     network_.close(replaced);
     peers_.erase(replaced);
   }
+  // Or its first answer would have the level from while its room was missing, which keeps no
+  // reserve.
+  if (arrives && !node->zone.empty()) roster_.review_room(now, reserve_nodes_);
   if (const Bytes& all = editions_.all(); all && peer.gets_editions()) {
     network_.send(link, Encoding::kBinary, all);
   }

@@ -24,10 +24,11 @@ const control::Note& note_on(const control::Map& record, const NodeName& name) {
 std::string serialise(const Roster& roster) {
   control::Map record = control::encode(ClusterMap{.nodes = roster.record()});
   for (const auto& [name, entry] : roster.entries()) {
-    if (entry.order_version == 0 && !entry.leaving) continue;
+    if (entry.order_version == 0 && !entry.leaving && entry.recorded_room == 0) continue;
     control::Note& note = *record.add_notes();
     note.set_node(name);
     note.set_order_version(entry.order_version);
+    note.set_room(entry.recorded_room);
     note.set_leaving(entry.leaving);
   }
   return record.SerializeAsString();
@@ -54,7 +55,7 @@ void MemberRecord::poll(Time now, Roster& roster) {
     const control::Map record = parse(*stored_);
     for (const auto& [name, node] : nodes_of(record)) {
       const control::Note& note = note_on(record, name);
-      roster.recall(now, node, note.order_version(), note.leaving());
+      roster.recall(now, node, note.order_version(), note.leaving(), note.room());
     }
     merged_ = true;
   }

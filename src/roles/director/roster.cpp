@@ -24,6 +24,10 @@ constexpr Duration kForgetAfter = 24h;
 // Longer than a node that has just started takes to report that it is ready.
 constexpr Duration kPassOverAfter = 3s;
 
+// Each change of a recorded room rewrites the whole record in etcd.
+constexpr Duration kRecordRoomsEvery = 30s;
+constexpr double kRoomChangeToRecord = 0.05;
+
 // Beyond the level of equal edges.
 constexpr double kLevelRisesPerSecond = 0.01;
 
@@ -105,12 +109,15 @@ void Roster::expect(Time now, const NodeInfo& node) {
   entry.alive = true;
   entry.last_heard = now;
   entry.deadline = now + control::kTimeToFindDirector;
+  entry.redial_due = kNever;
 }
 
-void Roster::recall(Time now, const NodeInfo& node, std::uint64_t order_version, bool left) {
+void Roster::recall(Time now, const NodeInfo& node, std::uint64_t order_version, bool left,
+                    std::uint32_t room) {
   Entry& entry =
       entries_.try_emplace(node.name, Entry{.info = node, .last_heard = now}).first->second;
   learn_order(entry, node.draining, order_version);
+  if (entry.recorded_room == 0) entry.recorded_room = room;
   if (entry.link == 0 && left) entry.leaving = true;
   if (entry.link != 0) update_draining(now, entry);
 }
@@ -147,6 +154,8 @@ LinkId Roster::join(Time now, const NodeInfo& node, LinkId link, std::optional<b
   }
   if (!entry.alive)
     spdlog::info("{} {} is up at {}", role_name(node.role), node.name, node.address);
+  // Other nodes carry what it last reported.
+  if (!entry.alive || entry.process != process) entry.booked = 0;
   entry.info = node;
   entry.alive = true;
   if (std::exchange(entry.process, process) != process) {
@@ -171,6 +180,7 @@ void Roster::hear(Time now, const NodeName& name, bool leaving) {
   Entry& entry = entries_.at(name);
   entry.last_heard = now;
   entry.deadline = now + control::kSilenceLimit;
+  entry.redial_due = kNever;
   entry.leaving = leaving;
   update_draining(now, entry);
 }
@@ -179,8 +189,7 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   Entry& entry = entries_.at(name);
   entry.used = load.used;
   entry.room = load.room;
-  // Up to 0.4.0, a node states only what is used.
-  entry.booked = load.booked > 0 || load.room == 0 ? load.booked : 1.0 * load.used / load.room;
+  entry.booked = load.booked_share();
   entry.tightest = load.tightest;
   entry.resources = load.resources;
   entry.shards_reached = load.shards_reached;
@@ -232,9 +241,20 @@ void Roster::review_fitness(Time now) {
   }
 }
 
+void Roster::record_rooms(Time now) {
+  const bool due = now >= next_record_of_rooms_;
+  if (due) next_record_of_rooms_ = now + kRecordRoomsEvery;
+  for (auto& [name, entry] : entries_) {
+    if (entry.room == 0 || (!due && entry.recorded_room != 0)) continue;
+    if (std::abs(entry.common_room - entry.recorded_room) > kRoomChangeToRecord * entry.common_room)
+      entry.recorded_room = std::llround(std::min<double>(entry.common_room, UINT32_MAX));
+  }
+}
+
 void Roster::review_levels(Time now, double reserve_nodes) {
   const Resources viewer = mean_viewer(entries_);
   for (auto& [name, entry] : entries_) entry.common_room = room_for(viewer, entry);
+  record_rooms(now);
   review_zone_levels(now, entries_, NodeRole::kStream);
   const bool zone_reserve = review_zone_levels(now, entries_, NodeRole::kEdge);
   std::vector<Holding> pool;
@@ -332,7 +352,7 @@ void Roster::hold_moves_to_expected() {
 void Roster::lose_link(Time now, const NodeName& name) {
   Entry& entry = entries_.at(name);
   entry.link = 0;
-  entry.deadline = std::min(entry.deadline, now + kTimeToRedial);
+  entry.redial_due = now + kTimeToRedial;
 }
 
 std::optional<std::string> Roster::order_drain(Time now, const NodeName& name, bool drain,
@@ -397,6 +417,17 @@ bool Roster::is_severed(Time now) const {
   return lead > 0;
 }
 
+// Of the zones that have edges, alive or not, it hears none in at least half.
+bool Roster::misses_most_zones(Time now) const {
+  std::map<std::string_view, bool> heard;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.info.role == NodeRole::kEdge) heard[entry.info.zone] |= is_heard(now, entry);
+  }
+  return heard.size() > 1 &&
+         2 * std::ranges::count_if(heard, [](const auto& zone) { return !zone.second; }) >=
+             std::ssize(heard);
+}
+
 std::vector<LinkId> Roster::expire(Time now) {
   if (is_cut_off(now)) {
     cut_off_since_ = std::min(cut_off_since_, now);
@@ -418,9 +449,12 @@ std::vector<LinkId> Roster::expire(Time now) {
       cut_off_since_ != kNever && std::ranges::none_of(entries_, [now](const auto& named) {
         return named.second.info.role == NodeRole::kEdge && is_heard(now, named.second);
       });
+  // A cut may reset links too, and the edges on this side need a second to notice it.
+  const bool may_be_severed = misses_most_zones(now);
   std::vector<LinkId> links;
   for (auto& [name, entry] : entries_) {
-    if (!entry.alive || now < entry.deadline) continue;
+    const Time due = may_be_severed ? entry.deadline : std::min(entry.deadline, entry.redial_due);
+    if (!entry.alive || now < due) continue;
     spdlog::log(entry.leaving ? spdlog::level::info : spdlog::level::warn, "{} {} is down: {}",
                 role_name(entry.info.role), name, entry.link == 0 ? "no link" : "silent");
     entry.alive = false;

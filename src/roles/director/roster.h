@@ -24,7 +24,8 @@ class Roster {
     LinkId link = 0;
     bool alive = false;
     Time last_heard{};
-    Time deadline{};   // It is dead if not heard by then.
+    Time deadline{};           // It is dead if not heard by then,
+    Time redial_due = kNever;  // or by then, once its link has closed.
     Time reprieved{};  // When it would have been forgotten, had its whole zone not been lost.
     bool drain_ordered = false;
     // Of two orders, the one with the higher version stands. 0 if there has been none.
@@ -53,6 +54,8 @@ class Roster {
     double booked = 0;          // A share of that.
     double zone_level = 1;      // As ZoneLevel has it.
     std::uint32_t victims = 0;  // What it carried when it died.
+    // `common_room` for etcd's record, where it changes seldom. 0 if unknown.
+    std::uint32_t recorded_room = 0;
     Time last_report{};
     // For an edge: share::kMost in viewers, or 0 if unknown, and those whom it should hand over.
     std::uint32_t crowded_from = 0;
@@ -68,7 +71,8 @@ class Roster {
   // A node of the standing map. It counts as alive for long enough to find this director.
   void expect(Time now, const NodeInfo& node);
   // A node of etcd's record, where `draining` is an operator's order.
-  void recall(Time now, const NodeInfo& node, std::uint64_t order_version, bool left);
+  void recall(Time now, const NodeInfo& node, std::uint64_t order_version, bool left,
+              std::uint32_t room = 0);
   std::map<NodeName, NodeInfo> record() const;
 
   // Whether a node of that name counts as alive, and has no link yet.
@@ -121,8 +125,10 @@ class Roster {
  private:
   bool is_cut_off(Time now) const;
   bool is_severed(Time now) const;
+  bool misses_most_zones(Time now) const;
   void forget_the_long_dead(Time now);
   void review_fitness(Time now);
+  void record_rooms(Time now);
   void review_levels(Time now, double reserve_nodes);
   // That of the best node of the role which is heard and does not drain, or `kUnready`.
   Impairment best_of(Time now, NodeRole role, const Entry* except = nullptr) const;
@@ -132,6 +138,7 @@ class Roster {
   bool any_has_lectures_ = false;
   bool short_of_slots_ = false;
   Time last_review_{};
+  Time next_record_of_rooms_{};
   Time last_check_{};
   Time cut_off_since_ = kNever;
   Time hold_until_{};  // Nobody is declared dead before then.

@@ -20,7 +20,7 @@ Holding holding_of(Time now, const Roster::Entry& node) {
 }
 
 double most_admitted(const Nodes& nodes) {
-  double usual_room = 0;  // Stands in for that of a node which this director has not heard.
+  double usual_room = 0;  // Stands in for that of a node which no director has heard.
   double known = 0;
   for (const Roster::Entry* node : nodes) {
     if (node->room > 0) usual_room += (node->common_room - usual_room) / ++known;
@@ -29,7 +29,8 @@ double most_admitted(const Nodes& nodes) {
   double built = 0;
   double largest = 0;
   for (const Roster::Entry* node : nodes) {
-    const double room = node->room > 0 ? node->common_room : usual_room;
+    const double recalled = node->recorded_room > 0 ? node->recorded_room : usual_room;
+    const double room = node->room > 0 ? node->common_room : recalled;
     built += room;
     if (!node->info.zone.empty()) largest = std::max(largest, zones[node->info.zone] += room);
   }

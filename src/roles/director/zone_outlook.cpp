@@ -26,7 +26,8 @@ struct Survey {
       if (node.info.role != role || !node.alive) continue;
       booked += node.booked * node.common_room;
       if (node.info.zone == lost || node.passed_over || !health.serves(now, node)) continue;
-      add(need, node.info.zone, node.common_room);
+      const double ceiling = node.info.capacity > 0 ? node.info.capacity : HUGE_VAL;
+      add(need, node.info.zone, std::min(node.common_room, ceiling));
       if (node.room > 0) continue;
       need.perhaps = HUGE_VAL;
       need.doubt = "some nodes have not measured their room";

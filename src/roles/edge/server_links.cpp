@@ -19,6 +19,7 @@ constexpr Duration kSuspectAfter = 3 * kTick;
 constexpr Duration kDialDeadline = 2s;
 constexpr Duration kFirstBackOff = 100ms;
 constexpr Duration kLongestBackOff = 1s;
+constexpr Duration kForgetServerAfter = 24h;
 // A server is heavy with this many times the mean load, unless that is still light.
 constexpr double kHeavyOverMean = 1.25;
 constexpr double kLightLoad = 0.2;
@@ -219,7 +220,7 @@ Duration ServerLinks::round_trip() const {
 
 bool ServerLinks::misses_a_server() const {
   return std::ranges::any_of(servers_, [](const auto& entry) {
-    return !entry.second.answering && !entry.second.retiring();
+    return entry.second.listed && !entry.second.answering && !entry.second.retiring();
   });
 }
 
@@ -262,7 +263,7 @@ Time ServerLinks::poll(Time now) {
 
 void ServerLinks::make_round(Time now) {
   next_round_ = now + kRound;
-  if (revision_ != directory_.revision()) follow_directory();
+  if (revision_ != directory_.revision()) follow_directory(now);
   // A server is ready or not by what this edge's library holds.
   const bool empty = library_.empty();
   if (std::exchange(library_empty_, empty) != empty || now >= next_roll_call_) call_roll(now);
@@ -276,8 +277,11 @@ void ServerLinks::make_round(Time now) {
       unheard_since_ = std::min(unheard_since_, server.next_beat - kBeat);
     sleeps_until_ = std::min(sleeps_until_, next_chore(server));
   }
-  std::erase_if(servers_,
-                [](const auto& entry) { return !entry.second.listed && entry.second.link == 0; });
+  std::erase_if(servers_, [now](const auto& entry) {
+    const Server& server = entry.second;
+    const bool awaited = server.off_the_map && now < server.last_known + kForgetServerAfter;
+    return !server.listed && !awaited && server.link == 0;
+  });
   review_reserve(now);
   for (const auto& [address, orphans] : orphaned_)
     sleeps_until_ = std::min(sleeps_until_, orphans.until);
@@ -312,6 +316,13 @@ void ServerLinks::call_roll(Time now) {
   }
 }
 
+// They are asked up to a round trip early, so that one can take the stream as soon as it may move.
+void ServerLinks::check_on(Time now, const Server& server) {
+  const Duration patience = std::max(kSuspectAfter, server.path.round_trip + kTick);
+  if (overdue(now, server) || network_.read_until(now) - patience > server.owes_answer_since)
+    doubt_sleepers(now);
+}
+
 void ServerLinks::doubt_sleepers(Time now) {
   // The last doubt is settled only by then, and a crowded machine must not be given more to do.
   if (now < doubted_ + kServerSilence) return;
@@ -323,14 +334,19 @@ void ServerLinks::doubt_sleepers(Time now) {
   }
 }
 
-void ServerLinks::follow_directory() {
+void ServerLinks::follow_directory(Time now) {
   revision_ = directory_.revision();
-  for (auto& [address, server] : servers_) server.listed = false;
+  for (auto& [address, server] : servers_) {
+    if (std::exchange(server.listed, false)) server.last_known = now;
+  }
   for (const StreamServerEntry& entry : directory_.stream_servers()) {
     Server& server = servers_[entry.address];
     server.entry = entry;
     server.listed = true;
+    if (server.off_the_map) server.next_dial = now;
   }
+  for (auto& [address, server] : servers_)
+    server.off_the_map = !server.listed && directory_.lacks(address);
 }
 
 void ServerLinks::tend(Time now, Server& server, std::uint64_t promised) {
@@ -345,16 +361,16 @@ void ServerLinks::tend(Time now, Server& server, std::uint64_t promised) {
   // silence then counts from when it last listened.
   const bool quiet = server.asleep || read - server.heard > longest_healthy_silence(server);
   if (server.link == 0) {
-    if (!server.listed || now < server.next_dial) return;
+    if (!server.wanted() || now < server.next_dial) return;
     server.link = network_.dial_for_video(server.entry.address, *this);
     server.heard = now;
     by_link_[server.link] = &server;
   } else if (quiet && read - (server.answering ? silence : kDialDeadline) > server.in_touch()) {
     lose(now, server, "it fell silent");
-  } else if (!server.listed && server.streams.empty() && answering() > 1) {
+  } else if (!server.wanted() && server.streams.empty() && answering() > 1) {
     server.answering = false;
     review_reserve(now);
-    lose(now, server, "it left the map");
+    lose(now, server, "it left this edge's subset");
   } else if (server.answering && now >= server.next_beat) {
     const std::uint64_t share = share_of(promised, server);
     // The server adds up the promises of several edges, and must keep none that has ended.
@@ -442,6 +458,7 @@ void ServerLinks::lose(Time now, Server& server, const char* why) {
   network_.reset(server.link);
   by_link_.erase(std::exchange(server.link, 0));
   if (std::exchange(server.answering, false)) {
+    server.last_known = now;
     const bool in_zone_reserve = std::ranges::any_of(servers_, [](const auto& entry) {
       return entry.second.answering && entry.second.zone_reserve_share > 0;
     });

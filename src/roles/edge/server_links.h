@@ -23,6 +23,9 @@ class ServerLinks : public VideoLinkHandler {
     StreamServerEntry entry;
     LinkId link = 0;
     bool listed = true;
+    // One that has left the map, and not just this edge's subset, is dialled and used as before.
+    bool off_the_map = false;
+    Time last_known;  // When it was last listed or lost.
     bool answering = false;
     bool asleep = false;  // By its last word. It then owes nothing but answers.
     Time heard;
@@ -54,7 +57,8 @@ class ServerLinks : public VideoLinkHandler {
     stream_link::Orders orders;
     bool urgent = false;  // The orders should not wait for the next beat.
 
-    bool retiring() const { return entry.draining || !listed || unready; }
+    bool wanted() const { return listed || off_the_map; }
+    bool retiring() const { return entry.draining || !wanted() || unready; }
     bool usable() const { return answering && !passed_over; }
     std::uint64_t taken_millislots() const { return used_millislots + promised_millislots; }
     std::uint64_t millislots_for_newcomers() const {
@@ -121,8 +125,8 @@ class ServerLinks : public VideoLinkHandler {
   // When the waking server that has gone longest without orders was last sent some, or kNever.
   Time unheard_since() const { return unheard_since_; }
   void hurry(Server& server);
-  // For when a server is overdue.
-  void doubt_sleepers(Time now);
+  // If this server is overdue, or soon will be, asks the sleeping ones for a sign of life.
+  void check_on(Time now, const Server& server);
   void drop_all(Time now);
   Time poll(Time now);
 
@@ -148,7 +152,7 @@ class ServerLinks : public VideoLinkHandler {
 
   // Of those in other zones, or of those in this one.
   Tally tally(bool in_other_zones) const;
-  void follow_directory();
+  void follow_directory(Time now);
   bool orphans_fit() const;
   void review_reserve(Time now);
   // The part of this edge's promises that a server is to keep.
@@ -159,6 +163,7 @@ class ServerLinks : public VideoLinkHandler {
   // When it next needs a round, if that is not every round.
   Time next_chore(const Server& server) const;
   void call_roll(Time now);
+  void doubt_sleepers(Time now);
   void tend(Time now, Server& server, std::uint64_t promised);
   void send_orders(Time now, Server& server);
   void lose(Time now, Server& server, const char* why);

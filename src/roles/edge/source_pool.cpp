@@ -15,6 +15,12 @@ constexpr Duration kOpeningRound = 10ms;
 // Of a draining server's streams, one in this many moves at a time. Each holds two slots meanwhile,
 // which newcomers and victims would miss.
 constexpr std::size_t kMovingOneIn = 8;
+// A move home changes no total, so it may fill a server this far, whatever newcomers may have.
+constexpr double kHomecomingLevel = 0.95;
+// Newcomers can take what such a move frees until the director has heard both servers. So an edge
+// makes them no faster than this, or than would move all its streams in the second time.
+constexpr Duration kBetweenHomecomings = 500ms;
+constexpr Duration kWholeHomecoming = 100s;
 // While victims outnumber the slots, those who watch alone leave the rest of each server free. A
 // large audience takes longer to gather and to save, and would otherwise find it full.
 constexpr double kLoneVictimLevel = 0.95;
@@ -121,8 +127,8 @@ bool SourcePool::try_server(Time now, StreamId stream, Source& source) {
   return true;
 }
 
-void SourcePool::ask(Time now, StreamId stream, Source& source, ServerLinks::Server* server,
-                     Demand demand) {
+Open& SourcePool::ask(Time now, StreamId stream, Source& source, ServerLinks::Server* server,
+                      Demand demand) {
   const Request& request = source.request;
   const bool moving = source.started();
   // The first that was asked keeps its chance, as its answer may be on its way.
@@ -153,6 +159,7 @@ void SourcePool::ask(Time now, StreamId stream, Source& source, ServerLinks::Ser
   }
   if (source.schedule) owe_pace(stream, source);
   links_.hurry(*server);
+  return open;
 }
 
 Time SourcePool::poll(Time now) {
@@ -173,8 +180,8 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
   const bool unanswered = tap.server != nullptr && links_.overdue(now, *tap.server);
   // After a stall of this edge, the first frame may be waiting unread.
   if (network_.read_until(now) < source.request.deadline) {
+    if (tap.server != nullptr) links_.check_on(now, *tap.server);
     if (tap.server != nullptr && !unanswered) return;
-    if (unanswered) links_.doubt_sleepers(now);
     // Other edges may have filled many of those that seem to have room. Within a tick all say so.
     if (try_server(now, stream, source)) return;
     source.met_no_room |= !unanswered;
@@ -379,12 +386,15 @@ void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
     return true;
   });
   if (server.retiring()) return move_some(now, server);
-  if (server.entry.in_other_zone && links_.room_at_home()) bring_some_home(now, server);
+  if (server.entry.in_other_zone) bring_some_home(now, server);
 }
 
 // They cost bytes between zones, and would be victims of that zone's failure too.
 void SourcePool::bring_some_home(Time now, const ServerLinks::Server& from) {
-  std::size_t moves = 1 + from.streams.size() / kMovingOneIn;
+  const bool roomy = links_.room_at_home();
+  if (!roomy && now < next_homecoming_) return;
+  const Demand demand = roomy ? Demand::kNew : Demand::kOwed;
+  std::size_t moves = 1 + (roomy ? from.streams.size() / kMovingOneIn : 0);
   for (const StreamId tap : from.streams) {
     const StreamId stream = stream_of_tap_.at(tap);
     Source& source = *sources_.at(stream);
@@ -392,9 +402,15 @@ void SourcePool::bring_some_home(Time now, const ServerLinks::Server& from) {
       continue;
     source.stays_away_until = now + promise::kRecovery;
     if (source.starving_since == kNever) source.starved_on.clear();
-    ServerLinks::Server* server = pick(now, source, Demand::kNew);
-    if (server != nullptr && !server->entry.in_other_zone && !server->retiring())
-      ask(now, stream, source, server, Demand::kNew);
+    next_homecoming_ = now + std::min(kBetweenHomecomings, kWholeHomecoming / std::ssize(sources_));
+    ServerLinks::Server* server = pick(now, source, demand);
+    const bool at_home = server != nullptr && !server->entry.in_other_zone && !server->retiring();
+    if (at_home && roomy) {
+      ask(now, stream, source, server, demand);
+    } else if (at_home &&
+               server->taken_millislots() < kHomecomingLevel * server->total_millislots) {
+      ask(now, stream, source, server, demand).set_newcomer_level(kHomecomingLevel);
+    }
     if (--moves == 0) return;
   }
 }

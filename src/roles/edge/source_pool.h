@@ -117,7 +117,8 @@ class SourcePool : ServerLinks::Listener {
   void take_starving(Time now, StreamId tap);
   void adopt_trial(Time now, StreamId stream, Source& source);
   ServerLinks::Server* pick(Time now, const Source& source, Demand demand);
-  void ask(Time now, StreamId stream, Source& source, ServerLinks::Server* server, Demand demand);
+  stream_link::Open& ask(Time now, StreamId stream, Source& source, ServerLinks::Server* server,
+                         Demand demand);
   bool try_server(Time now, StreamId stream, Source& source);
   void tend_opening(Time now, StreamId stream);
   Denial lack_of_room() const;
@@ -138,6 +139,7 @@ class SourcePool : ServerLinks::Listener {
   stream_link::KeptSlots kept_;
   std::map<LinkId, std::pair<Time, std::uint64_t>> left_;
   Time next_opening_round_ = kNever;
+  Time next_homecoming_ = Time::min();
   double seconds_from_other_zones_ = 0;
   std::uint64_t bytes_from_other_zones_ = 0;
 };

@@ -454,10 +454,20 @@ void StreamServer::ship(Time now, Edges::value_type& to, const Delivery& descrip
   if (edge.asleep) {
     edge.told = delivery;
   } else if (is_warming(edge)) {
-    delivery.mutable_padding()->resize(edge.warm_up.take_bytes(now));
+    delivery.mutable_padding()->resize(take_padding(now, edge));
   }
   packer_(under_way_.emplace_back(std::move(shipment)));
   settle(now);
+}
+
+// Frames go first: all edges' padding together takes half of what those leave of the link.
+std::size_t StreamServer::take_padding(Time now, EdgeLink& edge) {
+  const double spare_rate = (room_.link_rate() - work_.bytes) / 2;
+  if (spare_rate <= 0 || room_.troubled() || debt_.full() ||
+      to_seconds(now - padded_at_) < padded_bytes_ / spare_rate)
+    return 0;
+  padded_at_ = now;
+  return padded_bytes_ = edge.warm_up.take_bytes(now, room_.link_rate());
 }
 
 void StreamServer::settle(Time now) {

@@ -115,6 +115,7 @@ class StreamServer : public LinkHandler, public Actor {
   bool has_news(const EdgeLink& edge, const stream_link::Delivery& description) const;
   // Synthetic frames need no window.
   bool is_warming(const EdgeLink& edge) const { return !edge.warm_up.done() && !library_.empty(); }
+  std::size_t take_padding(Time now, EdgeLink& edge);
   bool can_sleep() const;
   void wake(Time now);
   bool can_rest(Time now) const;
@@ -141,6 +142,8 @@ class StreamServer : public LinkHandler, public Actor {
   Library& library_;
   Clock cluster_clock_;
   const EdgeDirectory* directory_ = nullptr;
+  Time padded_at_;
+  std::size_t padded_bytes_ = 0;
   ZoneReserve zone_reserve_;
   Room room_;
   LinkDebt debt_;  // For the lead-ins and leads of new streams.

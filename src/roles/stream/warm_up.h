@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "base/core/network.h"
@@ -15,19 +16,20 @@ class WarmUp {
   explicit WarmUp(const std::optional<PathState>& path = {})
       : round_trip_(path ? path->least_round_trip : 0s) {}
 
-  bool done() const { return round_trip_ < stream_link::kTick / 2 || bytes_ > kMostBytes; }
+  bool done() const { return round_trip_ < stream_link::kTick / 2 || bytes_ > most_bytes_; }
   // Each step fits the window that the last has opened, so nothing waits long behind it.
-  std::size_t take_bytes(Time now) {
+  // The last is one that the server's link, at `link_rate`, carries in a tick.
+  std::size_t take_bytes(Time now, double link_rate) {
     if (now < next_step_) return 0;
+    most_bytes_ = std::min(most_bytes_, link_rate * to_seconds(stream_link::kTick));
     next_step_ = now + 2 * round_trip_;
     return std::exchange(bytes_, 2 * bytes_);
   }
 
  private:
-  static constexpr std::size_t kMostBytes = 512 << 10;
-
   Duration round_trip_;
   Time next_step_ = Time::min();
+  double most_bytes_ = 512 << 10;
   std::size_t bytes_ = 16 << 10;
 };
 

@@ -1,1 +1,1 @@
-convoy_test(node convoy_node)
+convoy_test(node convoy_node convoy_test_support)

@@ -117,5 +117,29 @@ TEST_F(ThreeNodes, AnUnreadyServersSlotsAreNotFree) {
   EXPECT_TRUE(roster.short_of_slots());
 }
 
+TEST(Roster, ZonesWhoseLinksAreAllResetStayUntilTheEdgesHereCanSayThatTheyAreSevered) {
+  const auto alive_after = [](const std::vector<NodeName>& reset, bool severed) {
+    const Time cut = Time{} + 1h;
+    Roster roster;
+    LinkId link = 0;
+    for (const NodeName name : {"a1", "a2", "a3", "b1", "c1"})
+      roster.join(cut - 3s, {.name = name, .zone = name.substr(0, 1)}, ++link, std::nullopt);
+    for (Time now = cut - 3s; now < cut + 10s; now += 100ms) {
+      for (const auto& [name, entry] : roster.entries()) {
+        if (entry.link == 0) continue;
+        roster.hear(now, name, false);
+        roster.note_severed(name, severed && now >= cut + 1s);
+        if (now == cut && std::ranges::count(reset, name) != 0) roster.lose_link(now, name);
+      }
+      roster.expire(now);
+      if (!roster.entries().at("b1").alive) return now - cut;
+    }
+    return Duration::max();
+  };
+  EXPECT_EQ(alive_after({"b1", "c1"}, /*severed=*/true), Duration::max());
+  EXPECT_LT(alive_after({"b1", "c1"}, /*severed=*/false), 2s);
+  EXPECT_EQ(alive_after({"b1"}, /*severed=*/false), 500ms);
+}
+
 }  // namespace
 }  // namespace convoy

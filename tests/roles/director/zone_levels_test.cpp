@@ -89,6 +89,15 @@ TEST_P(ZoneLevels, AsMuchIsAdmittedAtEachStepOfAZonesReturn) {
   }
 }
 
+TEST_P(ZoneLevels, AReturningNodeIsNotGrantedTheLoadThatHasLeftIt) {
+  start({"a1", "b1", "c1"}, 660);
+  used = {{"b1", 990}, {"c1", 990}};
+  run(8s);
+  roster.join(now, {.name = "a1", .role = GetParam(), .zone = "a"}, ++links, std::nullopt);
+  roster.review_room(now, 1);
+  EXPECT_LT(level("a1"), 0.03);
+}
+
 TEST_P(ZoneLevels, AZoneThatIsDrainedSpendsTheReserve) {
   start({"a1", "b1", "b2", "c1", "c2", "a2"});
   for (const char* name : {"a1", "a2"})
@@ -130,6 +139,53 @@ TEST(ZoneReserve, OutlastsTheDirectorAndIsOpenedByTheNextOnlyIfAZoneIsLost) {
     EXPECT_EQ(held < 5s, with_its_zone);
     EXPECT_EQ(held < 20s, with_its_zone);
   }
+}
+
+TEST(ZoneReserve, ANodeThatWakesOrRestartsNeverOffersWhatItsVictimsHaveTaken) {
+  for (const bool restarts : {false, true}) {
+    ControlPlane plane(1, 3, 3, 1, /*zones=*/3);
+    for (const char* name : {"e0", "e1", "e2"}) {
+      plane.node(name).room = kRoom;
+      plane.node(name).used = 660;
+    }
+    plane.settle();
+    plane.world.run_for(4s);
+    restarts ? plane.kill("e2") : plane.world.host("e2").freeze();
+    plane.world.run_for(1500ms);
+    plane.node("e0").used = plane.node("e1").used = 990;
+    plane.world.run_for(7s);
+    restarts ? plane.start("e2") : plane.world.host("e2").wake();
+    plane.node("e2").room = kRoom;
+    plane.node("e2").used = 0;
+    for (Duration since{}; since < 3s; since += 1ms) {
+      plane.world.run_for(1ms);
+      if (restarts && !plane.member("e2").joined()) continue;  // It has no map to serve by.
+      ASSERT_LT(plane.member("e2").zone_level().share, 0.03) << restarts << ", " << since / 1ms;
+    }
+  }
+}
+
+TEST(ZoneReserve, ANewDirectorKnowsHowLargeTheLostZoneWas) {
+  ControlPlane plane(3, 0, 0, 1, /*zones=*/3);
+  plane.settle();
+  const NodeName director = plane.leaders().at(0);
+  const int lost = director[1] - '0';
+  // The director's zone has one large server, and the others four small ones each.
+  for (int server = 0; server < 12; ++server) {
+    if (server % 3 == lost && server != lost) continue;
+    plane.start("s" + std::to_string(server));
+    plane.node("s" + std::to_string(server)).room = 70;
+  }
+  plane.world.run_for(5s);
+  const NodeName large = "s" + std::to_string(lost);
+  plane.node(large).room = 280;
+  plane.world.run_for(1min);
+  const Member& survivor = plane.member("s" + std::to_string(lost + 1));
+  ASSERT_NEAR(survivor.zone_level().share, 2.0 / 3, 0.001);
+  plane.kill(director);
+  plane.kill(large);
+  plane.world.run_for(20s);
+  EXPECT_EQ(survivor.zone_level().share, 1);
 }
 
 TEST(ZoneReserve, VictimsTakeItUntilTheDirectorHasAllowedForThem) {

@@ -54,6 +54,14 @@ TEST_F(ThreeZones, RoomIsJudgedByWhatTheOthersHave) {
                                       "z2 Room for viewers on edges: 180 needed, 100 left."));
 }
 
+TEST_F(ThreeZones, AnEdgeHasNoMoreRoomThanItsCapacity) {
+  for (const char* name : {"e0", "e1", "e2"}) {
+    plane.node(name).room = 50'000;
+    plane.node(name).used = 2500;
+  }
+  EXPECT_THAT(findings(), Contains("z0 Room for viewers on edges: 7500 needed, 6000 left."));
+}
+
 TEST_F(ThreeZones, AReplicaThatIsDownLeavesItsShardToTheOtherZones) {
   plane.world.run_for(5s);
   plane.kill("r0");

@@ -67,6 +67,46 @@ TEST_F(Distance, OnlyADistantLinkIsWarmedAndOnlyOnce) {
   EXPECT_LT(world.host("near").bytes_sent(), 10'000U);
 }
 
+TEST_F(Distance, PaddingTakesOnlyWhatALinkHasToSpare) {
+  constexpr double kBytesPerSecond = 1e6;
+  Host& host = world.host("narrow");
+  host.set_distance(20ms);
+  host.machine().set_link(kBytesPerSecond, kBytesPerSecond);
+  StreamServer& server =
+      servers.try_emplace("narrow", host, library, 100, &host.machine()).first->second;
+  server.warm_links();
+  host.listen_for_nodes(server);
+  host.add_actor(server);
+  directory.servers.push_back({"narrow", "narrow"});
+  start(0);
+  world.run_for(10s);
+  const Client& client = play(0);
+  world.run_for(11s);
+  const std::uint64_t sent = host.bytes_sent();
+  std::list<Edge> returned;
+  for (int index = 0; index < 6; ++index) {
+    Host& other = world.host("returned" + std::to_string(index), false);
+    other.add_actor(
+        returned.emplace_back(other, store, directory, library, EdgeSettings{.sign = sign}, 2));
+  }
+  world.run_for(11s);
+  EXPECT_GT(host.bytes_sent() - sent, 250'000U);
+  EXPECT_TRUE(client.told<wire::Interrupted>().empty());
+  EXPECT_LT(client.longest_gap(), 400ms);
+  EXPECT_LT(client.worst_drift(), 0.05);
+}
+
+TEST_F(Distance, ASleepingServerStartsTheStreamOfOneThatStalls) {
+  for (const char* name : {"stream0", "stream1", "stream2"}) world.host(name).set_distance(30ms);
+  start(3);
+  world.run_for(stream_link::kRollCallEvery + 1s);
+  world.host("stream0").freeze();
+  const Client& client = play(0);
+  world.run_for(promise::kStart);
+  EXPECT_TRUE(client.told<wire::Refused>().empty());
+  EXPECT_FALSE(client.frames.empty());
+}
+
 TEST_F(Distance, AStreamKeepsItsWholeLead) {
   start_at(200ms, 1);
   const Client& client = play(0);

@@ -66,6 +66,21 @@ TEST_F(NearSources, WhatDoesNotFitCrossesIsCountedAndComesHomeWhenThereIsRoom) {
   for (; stays != clients.end(); ++stays) expect_undisturbed(*stays);
 }
 
+TEST_F(NearSources, StreamsComeHomeThoughNewcomersHaveNoRoom) {
+  start_with(1, 100);
+  directory.reserve = 2;
+  directory.servers.back().draining = true;
+  ++directory.changes;
+  world.run_for(1s);
+  play_apart(98);
+  ASSERT_EQ(edge->stats().streams_from_other_zones, 98U);
+  directory.servers.back().draining = false;
+  ++directory.changes;
+  world.run_for(60s);
+  EXPECT_LE(edge->stats().streams_from_other_zones, 6U);
+  for (const Client& client : clients) expect_undisturbed(client);
+}
+
 TEST_F(NearSources, TheOtherZoneTakesOverFromServersThatAreGone) {
   start_with(2, 100);
   play_apart(20);
