@@ -13,3 +13,4 @@ An independent tester (a model) showed it. With the other edges, the director an
 
 **Left.** With no such viewer, a start is still refused once. Victims still try the dead edges, and stand still for up to 2.7 s. Handovers to those are still offered.
 The edge cannot tell their death from its own cut, and in a cut a victim who stayed would go back.
+`KnownBug.TheLastZoneRefusesItsFirstNewcomerOnce` shows the refusal, and [another page](severed-or-alone.md) has what could be tried.

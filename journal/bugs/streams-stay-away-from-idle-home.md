@@ -1,7 +1,7 @@
 # In a nearly full cluster, streams never move back to their own zone's idle servers
 
 **State:** fixed
-**Cost:** newcomers may take the slots of the last second or two of such moves out of the reserve
+**Cost:** a crowd that arrives during such moves may take a few slots of the reserve
 
 An independent tester (a model) found it, and wrote this account as far as the cause.
 
@@ -20,4 +20,9 @@ An independent tester (a model) found it, and wrote this account as far as the c
 **Fix.** Where newcomers have no room, a move home may still fill a server to 95%. The director hears the two servers at different times, and meanwhile sees room that is not there.
 So an edge makes two such moves a second, or 1% of its streams if that is more.
 
+That alone failed `ZoneReserveInUse.VictimsGetItThoughNewcomersAskForEverySlot`: waiting students took the freed slots, and a zone's loss then stranded a viewer.
+So such a move also needs a slot to spare, and 5 s in which each of the edge's streams found a server.
+
 **Test.** `NearSources.StreamsComeHomeThoughNewcomersHaveNoRoom`.
+
+**Left.** While students are being refused, streams stay where they are.

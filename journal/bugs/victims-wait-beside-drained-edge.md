@@ -1,9 +1,9 @@
 # Victims wait for good beside a drained edge that is running and empty
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** an edge that was reported as drained can have viewers again, until another edge takes them
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the cause.
 
 **Trigger.** One of two edges is drained, as for maintenance. The other is killed.
 
@@ -17,4 +17,10 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** One crash during maintenance of two edges.
 
-**Test.** `tests/open_bugs/cluster/victims-wait-beside-drained-edge`, which is expected to fail.
+**Fix.** Beside a lone edge, routes name one that an operator has drained, as a fallback. That one then serves a failure's victims.
+That needs no director. It still refuses newcomers, and hands the victims over when it can.
+A first try sent each victim away once, as a severed edge does. After a kill they then took up to 4.6 s.
+
+**Test.** `BesideADrainedEdge.TheLastEdgesVictimsGoOnThereAndLeaveWhenItIsBack`.
+
+**Left.** If two or more edges take viewers and all fail at once, no route names the drained one.

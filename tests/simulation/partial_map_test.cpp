@@ -1,5 +1,6 @@
 // The map lacks nodes that could serve, or marks them as not to be used.
 
+#include "roles/director/leader.h"
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -56,6 +57,39 @@ TEST(PartialMap, AServerThatReturnsWhileThereIsNoDirectorIsUsed) {
   EXPECT_EQ(simulation.findings(audience).screens_playing, 5);
   finish_with_no_harm_to(simulation, {audience});
 }
+
+// Whether the other edge freezes or is killed, and whether every director fails with it.
+class BesideADrainedEdge : public ::testing::TestWithParam<std::tuple<bool, bool>> {};
+
+TEST_P(BesideADrainedEdge, TheLastEdgesVictimsGoOnThereAndLeaveWhenItIsBack) {
+  const auto [freezes, with_directors] = GetParam();
+  Simulation simulation(kSeed, {.edges = 2});
+  Cluster& cluster = simulation.cluster();
+  EdgeNode& last = cluster.edges[0];
+  const EdgeNode& drained = cluster.edges[1];
+  const std::size_t audience = add_cohort(simulation, "c", 5, 40s, 0s);
+  const DirectorNode& leader = *cluster.leader();
+  ASSERT_EQ(
+      leader->director.leader()->roster().order_drain(leader.host().now(), drained.name(), true),
+      std::nullopt);
+  simulation.run_until(10s);
+  ASSERT_EQ(drained.load(), 0);
+  freezes ? cluster.freeze(last) : cluster.kill(last);
+  for (DirectorNode& director : cluster.directors) {
+    if (with_directors) cluster.kill(director);
+  }
+  simulation.run_until(13s);
+  EXPECT_EQ(drained.load(), 5);
+  EXPECT_EQ(simulation.findings(audience).screens_playing, 5);
+  simulation.run_until(18s);
+  for (Node* node : cluster.nodes()) cluster.repair(*node);
+  simulation.run_until(35s);
+  EXPECT_EQ(drained.load(), 0);
+  finish_with_no_harm_to(simulation, {audience});
+}
+
+INSTANTIATE_TEST_SUITE_P(Table, BesideADrainedEdge,
+                         ::testing::Combine(::testing::Bool(), ::testing::Bool()));
 
 }  // namespace
 }  // namespace convoy::testing

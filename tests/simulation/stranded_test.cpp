@@ -1,7 +1,5 @@
 // Edges that are cut off from the position store.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -137,13 +135,13 @@ int edges_drained_as_a_cut_of_the_store_heals(Duration at, Duration backoff) {
   return most;
 }
 
-TEST(KnownBug, AHealthyEdgeIsDrainedAsACutOfTheStoreHeals) {
+TEST(Stranded, NoHealthyEdgeIsDrainedAsACutOfTheStoreHeals) {
   int drained = 0;
   for (Duration at = 7900ms; at < 10400ms; at += 50ms) {  // Only a few moments show it.
     EXPECT_EQ(edges_drained_as_a_cut_of_the_store_heals(at, /*backoff=*/0s), 0) << at / 1ms;
     drained += edges_drained_as_a_cut_of_the_store_heals(at, /*backoff=*/1s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drained, 0), "drained");
+  EXPECT_EQ(drained, 0);
 }
 
 // Cuts the busiest edge off from some replicas, which the others still reach. Its viewers must

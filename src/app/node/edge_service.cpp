@@ -95,6 +95,7 @@ class EdgeService final : public Service {
                 {.load = [this](Time now) { return edge_.report(store_.shards_reached(now)); },
                  .streams = [this](Time now) { return edge_.sample_streams(now); },
                  .store_reached = [this] { return store_.last_reached(); },
+                 .cut_off_at = [this] { return edge_.cut_off_at(); },
                  .shards_reached = [this](Time now) { return store_.shards_reached(now); },
                  .library = &library_}),
         copies_(library_,

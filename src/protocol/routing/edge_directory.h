@@ -67,8 +67,6 @@ class EdgeDirectory {
   // In an outage of the store, what has lately become of the edge that viewers dial there, or of
   // this one if that is empty. The first call has that edge asked, so a later one knows more.
   virtual wire::EdgeHealth health_of(Time /*now*/, const Address& /*edge*/) const { return {}; }
-  // This edge hears no stream server, so for a while it must not call itself sound.
-  virtual void note_cut_off(Time /*now*/) const {}
   // Has every edge told. False if that cannot be done just now.
   virtual bool claim(const PassClaim& /*claim*/) const { return false; }
   // Those heard since the last call. None are kept for an edge that has stopped asking.

@@ -96,6 +96,12 @@ bool Member::turns_newcomers_away() const {
   return stranded_ || turned_away_ || drain_ordered() || (leaving_ && has_refuge());
 }
 
+// Routes then name it after the only other edge, which its victims have therefore tried.
+bool Member::is_last_resort() const {
+  return drain_ordered() && !leaving_ && !turned_away_ &&
+         std::ranges::count(router_.edges(), false, &NodeInfo::draining) <= 1;
+}
+
 double Member::drain_share() const {
   if (has_refuge()) return 1;
   double turn = 1;

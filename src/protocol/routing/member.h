@@ -42,6 +42,7 @@ struct LoadSource {
   std::function<NodeLoad(Time)> load;
   std::function<std::vector<StreamSample>(Time)> streams;  // Edges alone.
   Witnesses::StoreReached store_reached;
+  Witnesses::CutOff cut_off_at;
   // As `load` would give it. A change is reported at once.
   std::function<std::uint64_t(Time)> shards_reached;
   EditionFollower* library = nullptr;  // If set, it outlives the member.
@@ -81,7 +82,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
     return leaving_ || stranded_ || turned_away_ || drain_ordered();
   }
   bool turns_newcomers_away() const override;
-  bool is_last_resort() const override { return drain_ordered() && !leaving_ && !turned_away_; }
+  bool is_last_resort() const override;
   bool stranded() const override { return stranded_; }
   bool severed() const override { return beyond_.has_value(); }
   bool others_can_save(Time now) const override { return witnesses_.others_can_save(now); }
@@ -89,7 +90,6 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   wire::EdgeHealth health_of(Time now, const Address& edge) const override {
     return witnesses_.health_of(now, edge);
   }
-  void note_cut_off(Time now) const override { witnesses_.note_trouble(now); }
   bool claim(const PassClaim& claim) const override { return joined_ && claims_.add(claim); }
   std::vector<PassClaim> take_claims(Time now) const override { return claims_.take(now); }
   wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const override;
@@ -171,7 +171,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   Questions questions_{*this};
   Random random_;
   Router router_;
-  Witnesses witnesses_{network_, config_.self, router_.map(), source_.store_reached};
+  Witnesses witnesses_{network_, config_.self, router_.map(), source_.store_reached,
+                       source_.cut_off_at};
   std::optional<Router> beyond_;  // While it is severed: with the silent zones' edges alone.
   std::vector<StreamServerEntry> stream_servers_;
   std::map<NodeName, Time> missed_since_;  // Nodes of the memory that the map lacks.

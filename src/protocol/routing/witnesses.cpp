@@ -54,7 +54,8 @@ bool Witnesses::severed() const {
 }
 
 bool Witnesses::is_sound(Time now) const {
-  return now <= poll_due_ + kRoundsToAnswer * kRound && troubled_at_ < now - kSoundAfter;
+  const Time troubled = std::max(troubled_at_, cut_off_at_ ? cut_off_at_() : Time::min());
+  return now <= poll_due_ + kRoundsToAnswer * kRound && troubled < now - kSoundAfter;
 }
 
 wire::EdgeHealth Witnesses::health_of(Time now, const Address& edge) const {

@@ -17,13 +17,17 @@ class Witnesses final : public LinkHandler {
  public:
   // When this edge last reached a quorum of every shard.
   using StoreReached = std::function<std::optional<Time>()>;
+  // When it last heard no stream server.
+  using CutOff = std::function<Time()>;
 
   // `map` is the owner's, and must outlive this. With no `store_reached` it asks nobody.
-  Witnesses(Network& network, NodeInfo self, const ClusterMap& map, StoreReached store_reached)
+  Witnesses(Network& network, NodeInfo self, const ClusterMap& map, StoreReached store_reached,
+            CutOff cut_off_at = {})
       : network_(network),
         self_(std::move(self)),
         map_(map),
-        store_reached_(std::move(store_reached)) {}
+        store_reached_(std::move(store_reached)),
+        cut_off_at_(std::move(cut_off_at)) {}
 
   // As EdgeDirectory has them.
   bool others_can_save(Time now) const;
@@ -36,7 +40,6 @@ class Witnesses final : public LinkHandler {
   // It hears no other edge and no director.
   bool alone() const { return alone_since_ != kNever; }
   wire::EdgeHealth health_of(Time now, const Address& edge) const;
-  void note_trouble(Time now) const { troubled_at_ = now; }
 
   Time poll(Time now, Time director_heard = kNever);
   // Give it the links that other edges open, too.
@@ -69,12 +72,13 @@ class Witnesses final : public LinkHandler {
   NodeInfo self_;
   const ClusterMap& map_;
   StoreReached store_reached_;
+  CutOff cut_off_at_;
   std::map<Address, Witness> witnesses_;
   std::map<LinkId, Time> askers_;  // When each last asked.
   // Edges that viewers have left are witnesses too, until these times.
   mutable std::map<Address, Time> doubted_;
   Time poll_due_ = Time::min();
-  mutable Time troubled_at_ = kNever;  // It last started, stalled or heard nobody.
+  Time troubled_at_ = kNever;  // It last started, stalled or heard nobody.
   Time alone_since_ = kNever;
   Time reached_by_any_ = Time::min();
   Time next_round_ = Time::min();

@@ -217,7 +217,9 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
   // Another edge may still reach the stream servers that this one has lost.
   if (wants_frames(viewer.request->intent) && table_.sources().links().answering() == 0)
     return Denial{.cause = Cause::kNoStreamServer};
-  if (!viewer.place.held() && directory_.turns_newcomers_away())
+  const bool has_no_other =
+      viewer.request->origin == Origin::kFailure && directory_.is_last_resort();
+  if (!viewer.place.held() && directory_.turns_newcomers_away() && !has_no_other)
     return Denial{.cause = Cause::kDraining};
   if (!viewer.place.held() && directory_.severed() && !viewer.referral.came_back()) {
     // A start at a chosen frame needs no store, so it need not repeat another's vain search.

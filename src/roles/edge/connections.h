@@ -23,6 +23,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
 
   EdgeStats stats() const;
   const Admission& admission() const { return admission_; }
+  Time cut_off_at() const { return cut_off_at_; }
   std::size_t places_taken() const { return admission_.places_taken(); }
   const StreamTable& table() const { return table_; }
 

@@ -125,7 +125,6 @@ void Connections::make_rounds(Time now) {
   const bool cut_off = table_.sources().links().answering() == 0;
   if (cut_off) {
     cut_off_at_ = now;
-    directory_.note_cut_off(now);
     notice_deafness(now);
   }
   claims_.begin_round(now, admission_.reserve_in_use());

@@ -46,6 +46,8 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
 
 std::size_t Edge::viewers() const { return connections_->places_taken(); }
 
+Time Edge::cut_off_at() const { return connections_->cut_off_at(); }
+
 double Edge::spare_bytes_per_second() const {
   return connections_->admission().spare_bytes_per_second();
 }

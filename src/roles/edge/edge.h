@@ -45,6 +45,8 @@ class Edge : public ViewerLinkHandler, public Actor {
   EdgeStats stats() const;
   NodeLoad report(std::uint64_t shards_reached) const;
   std::size_t viewers() const;
+  // When it last heard no stream server.
+  Time cut_off_at() const;
   // What downloads may send just now. They give way to viewers, and are not booked.
   double spare_bytes_per_second() const;
   std::vector<StreamSample> sample_streams(Time now) const;

@@ -18,7 +18,9 @@ constexpr std::size_t kMovingOneIn = 8;
 // A move home changes no total, so it may fill a server this far, whatever newcomers may have.
 constexpr double kHomecomingLevel = 0.95;
 // Newcomers can take what such a move frees until the director has heard both servers. So an edge
-// makes them no faster than this, or than would move all its streams in the second time.
+// makes them only with a slot to spare, once every stream has found a server for this long,
+constexpr Duration kCalmBeforeHomecoming = 5s;
+// and no faster than this, or than would move all its streams in the second time.
 constexpr Duration kBetweenHomecomings = 500ms;
 constexpr Duration kWholeHomecoming = 100s;
 // While victims outnumber the slots, those who watch alone leave the rest of each server free. A
@@ -169,6 +171,7 @@ Time SourcePool::poll(Time now) {
       if (opening_.contains(stream)) tend_opening(now, stream);
     }
   }
+  if (links_.room_at_home()) next_homecoming_ = now + kCalmBeforeHomecoming;
   const Time next = links_.poll(now);
   return std::min(next, next_opening_round_);
 }
@@ -185,6 +188,7 @@ void SourcePool::tend_opening(Time now, StreamId stream) {
     // Other edges may have filled many of those that seem to have room. Within a tick all say so.
     if (try_server(now, stream, source)) return;
     source.met_no_room |= !unanswered;
+    next_homecoming_ = now + kCalmBeforeHomecoming;
     if (source.request.demand == Demand::kOwed || now < source.request.queue_until) {
       return source.tried.clear();
     }
@@ -392,7 +396,7 @@ void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
 // They cost bytes between zones, and would be victims of that zone's failure too.
 void SourcePool::bring_some_home(Time now, const ServerLinks::Server& from) {
   const bool roomy = links_.room_at_home();
-  if (!roomy && now < next_homecoming_) return;
+  if (!roomy && (now < next_homecoming_ || links_.millislots_for_newcomers() < 1000)) return;
   const Demand demand = roomy ? Demand::kNew : Demand::kOwed;
   std::size_t moves = 1 + (roomy ? from.streams.size() / kMovingOneIn : 0);
   for (const StreamId tap : from.streams) {

@@ -153,7 +153,13 @@ bool StoreClient::reaches(Time now, std::size_t shard) const {
 void StoreClient::greet(Time now) {
   if (!layout_.known()) last_without_layout_ = now;
   next_greeting_ = now + (layout_.known() ? Reach::kRollPeriod : 5 * kRetryPeriod);
-  for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) reach_.call_roll(now, shard);
+  for (std::size_t shard = 0; shard < layout_.shards.size(); ++shard) {
+    // After a cut, TCP may wait for seconds before it sends the last call again.
+    if (!reaches(now, shard)) {
+      for (const Member& member : layout_.shards[shard]) caller_.insist(now, member.address);
+    }
+    reach_.call_roll(now, shard);
+  }
   for (const auto& addresses : {layout_.addresses(), seeds_}) {
     for (const Address& address : addresses) caller_.probe(now, address);
   }

@@ -58,6 +58,7 @@ EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& confi
              {.load = [this](Time now) { return edge.report(store.shards_reached(now)); },
               .streams = [this](Time now) { return edge.sample_streams(now); },
               .store_reached = [this] { return store.last_reached(); },
+              .cut_off_at = [this] { return edge.cut_off_at(); },
               .shards_reached = [this](Time now) { return store.shards_reached(now); }}),
       relay(host, member.witness()),
       edge(host, setting.shape.gathers_saves ? static_cast<PositionStore&>(store) : prompt_store,

@@ -1,0 +1,57 @@
+// What is left open in journal/bugs/severed-or-alone.md and stalling-server-is-used-again.md.
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenario.h"
+
+namespace convoy::testing {
+namespace {
+
+TEST(KnownBug, TheLastZoneRefusesItsFirstNewcomerOnce) {
+  Simulation simulation(kSeed, {.stream_servers = 3, .zones = true});
+  TraceBuilder builder(kSeed);
+  builder.add_loners(1, 5s, 6s, 0);
+  const std::size_t audience = simulation.add({builder.build(), 20s});
+  for (const Zone zone : {2, 3}) simulation.cluster().strike_zone(zone, ZoneFault::kFreeze);
+  simulation.run_until(9s);
+  const check::Findings& findings = simulation.findings(audience);
+  EXPECT_EQ(findings.screens_playing, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings.refusals, ::testing::IsEmpty()), "refusals");
+}
+
+TEST(KnownBug, ThoseWhoWaitAtAFullClusterPlayUnsavedInASeveredZone) {
+  Simulation simulation(kSeed, {.stream_servers = 3, .slots = 20, .zones = true});
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed);
+  builder.add_loners(55, 0s, 6s, 0);
+  simulation.add({builder.build(), 50s});
+  simulation.run_until(10s);
+  cluster.strike_zone(kLargestZone, ZoneFault::kSever);
+  simulation.run_until(30s);
+  const EdgeNode& severed = cluster.edges.front();
+  const std::uint64_t unsaved = severed.load();
+  const std::uint64_t saved = severed->edge.stats().saved;
+  cluster.repair_zone(kLargestZone);
+  simulation.run_until(40s);
+  EXPECT_GE(severed->edge.stats().saved, saved + unsaved);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsaved, 0), "unsaved");
+}
+
+TEST(KnownBug, AServerThatHasJustStalledGetsNewStreams) {
+  Simulation simulation(kSeed, {.edges = 1, .stream_servers = 2});
+  StreamNode& unsteady = simulation.cluster().stream_servers.front();
+  TraceBuilder builder(kSeed);
+  builder.add_loners(4, 0s, 1s, 0);
+  builder.add_loners(10, 4s, 5s, 4);
+  simulation.add({builder.build(), 10s});
+  simulation.run_until(3s);
+  unsteady.host().freeze();
+  simulation.run_until(3400ms);
+  unsteady.host().wake();
+  const std::uint64_t before = unsteady.load();
+  simulation.run_until(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unsteady.load(), before), "unsteady");
+}
+
+}  // namespace
+}  // namespace convoy::testing
