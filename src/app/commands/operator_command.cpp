@@ -8,6 +8,7 @@
 #include "app/commands/admin_client.h"
 #include "app/commands/store_console.h"
 #include "app/commands/table.h"
+#include "app/commands/tell_edges.h"
 #include "protocol/routing/condition.h"
 
 namespace convoy {
@@ -139,6 +140,12 @@ void wait_until_drained(AdminClient& client, const std::string& name,
   json last_used;
   while (true) {
     const json node = client.call("GET", drain_path(name));
+    // Edges go on using it, and learn of its drain only from the map.
+    if (node.at("state") == "down" && node.at("role") == "stream" &&
+        may_be_running(text(node.at("address")))) {
+      throw std::runtime_error(
+          fmt::format("the director cannot hear {}, which may still carry streams", name));
+    }
     if (node.at("state") == "drained" || node.at("state") == "down") {
       return fmt::print("{} is {}\n", name, text(node.at("state")));
     }

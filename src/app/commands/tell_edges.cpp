@@ -19,13 +19,6 @@ constexpr std::string_view kOrders = "/v1/admin/editions/";
 
 using Edges = std::map<std::string, Address>;  // Where to knock, by their names.
 
-// Only a machine that refuses the connection shows that the node does not run.
-bool may_be_running(const Address& address) {
-  const net::HttpResult result =
-      net::fetch_blocking({.url = fmt::format("http://{}/healthz", address), .timeout = 2s});
-  return !result.error.ends_with(std::strerror(ECONNREFUSED));
-}
-
 // A loopback address may be another machine's.
 Address door_of(const Address& admin, const Address& advertised) {
   const auto begins = [&](const char* host) { return admin.starts_with(host); };
@@ -115,6 +108,12 @@ bool tell_edges(const Config& config, const std::string& order) {
 }
 
 }  // namespace
+
+bool may_be_running(const Address& address) {
+  const net::HttpResult result =
+      net::fetch_blocking({.url = fmt::format("http://{}/healthz", address), .timeout = 2s});
+  return !result.error.ends_with(std::strerror(ECONNREFUSED));
+}
 
 bool has_director(const Config& config) {
   return std::ranges::any_of(configured_directors(config), may_be_running) ||

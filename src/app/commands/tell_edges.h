@@ -9,6 +9,9 @@
 
 namespace convoy {
 
+// Only a machine that refuses the connection shows that the node does not run.
+bool may_be_running(const Address& address);
+
 // False if every director's machine says at once that none runs.
 bool has_director(const Config& config);
 

@@ -45,8 +45,8 @@ class EdgeDirectory {
   virtual std::uint64_t route_revision(const RouteKey& group) const = 0;
   // The subset of stream servers that this edge uses.
   virtual std::vector<StreamServerEntry> stream_servers() const = 0;
-  // No node of the map has this address. It may be only the director that cannot hear it.
-  virtual bool lacks(const Address& /*node*/) const { return false; }
+  // No node of the map has this name. It may be only the director that cannot hear it.
+  virtual bool lacks(const std::string& /*node*/) const { return false; }
   virtual bool draining() const = 0;
   // It drains, and takes no newcomers. One that is told to stop while no other edge has room still
   // does.

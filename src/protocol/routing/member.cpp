@@ -81,11 +81,6 @@ void Member::drain_self() {
   ++revision_;
 }
 
-bool Member::lacks(const Address& node) const {
-  return std::ranges::none_of(router_.map().nodes,
-                              [&](const auto& named) { return named.second.address == node; });
-}
-
 bool Member::has_refuge() const {
   return std::ranges::any_of(router_.edges(), [this](const NodeInfo& edge) {
     return edge.name != config_.self.name && !edge.draining && !edge.spent;

@@ -77,7 +77,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   std::uint64_t revision() const override { return revision_; }
   std::uint64_t route_revision(const RouteKey& group) const override;
   std::vector<StreamServerEntry> stream_servers() const override { return stream_servers_; }
-  bool lacks(const Address& node) const override;
+  bool lacks(const NodeName& node) const override { return !router_.map().nodes.contains(node); }
   bool draining() const override {
     return leaving_ || stranded_ || turned_away_ || drain_ordered();
   }

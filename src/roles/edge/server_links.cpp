@@ -346,7 +346,7 @@ void ServerLinks::follow_directory(Time now) {
     if (server.off_the_map) server.next_dial = now;
   }
   for (auto& [address, server] : servers_)
-    server.off_the_map = !server.listed && directory_.lacks(address);
+    server.off_the_map = !server.listed && directory_.lacks(server.entry.name);
 }
 
 void ServerLinks::tend(Time now, Server& server, std::uint64_t promised) {
