@@ -27,7 +27,7 @@ class ScriptedEdge {
   told = new Map<number, number>();
   /** As of the last play. */
   holds = new Map<number, number>();
-  saved?: number;
+  saved?: Save;
   saves = 0;
   stores = 0;
   /** Present while it lacks a quorum: the further fields of its answers. */
@@ -168,7 +168,10 @@ class Stage implements Environment {
       case "heard-late":
         return assert.deepEqual(edge.reported, [first ?? [], ...rest].flat().map(Number));
       case "saved":
-        return assert.equal(edge.saved, Number(first));
+        return assert.equal(edge.saved?.position, Number(first));
+      case "dated":
+      case "undated":
+        return assert.equal(edge.saved?.paused_ms !== undefined, verb === "dated");
       case "hurried":
       case "unhurried":
         return assert.equal(edge.hurry > 0, verb === "hurried");
@@ -229,7 +232,7 @@ class Stage implements Environment {
     }
     if (message.type === "hurry") edge.hurry = message.ms;
     if (message.type !== "save") return;
-    edge.saved = message.position;
+    edge.saved = message;
     edge.saves++;
     if (edge.hears) this.answer(edge, message);
   }

@@ -53,6 +53,8 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 }
 
 void PositionWriter::save(Time now, const wire::Save& save) {
+  if (first_pressed_ago_ == kUnknownAge)
+    first_pressed_ago_ = save.pressed_ago.value_or(kUnknownAge);
   if (!waiting_ || save.sequence >= waiting_->sequence) {
     waiting_ = save;
     waiting_after_ = written_after(now, save);
@@ -88,6 +90,16 @@ Time PositionWriter::written_after(Time now, const wire::Save& save) const {
   if (*save.stamp < stamp_at(first_ticket_at_) || *save.stamp > stamp_at(ticketed_at_))
     return Time::min();
   return now - static_cast<std::int64_t>(stamp_at(now) - *save.stamp) * 1us;
+}
+
+// A page that has closed answers no ticket. But its first save here was written after the
+// admission, and its timer tells how much later this one was.
+std::optional<Time> PositionWriter::earliest_writing(Time now) const {
+  if (is_recent(now)) return in_hand_after_;
+  const Duration pressed_ago = in_hand_.pressed_ago.value_or(kUnknownAge);
+  if (pressed_ago == kUnknownAge) return std::nullopt;
+  return std::min(in_hand_came_,
+                  opened_ + std::max<Duration>(pressed_ago - first_pressed_ago_, 0s));
 }
 
 PositionStore::Urgency PositionWriter::urgency() const {
@@ -165,8 +177,9 @@ std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& 
   if (listed && own->sequence >= saved.sequence) saved = *own;
 
   std::vector<Place> places(stored.begin(), stored.end());
+  const std::optional<Time> written = earliest_writing(now);
   const bool paused_later =
-      !stored.empty() && is_recent(now) && paused_after(now, stored.front(), in_hand_after_);
+      !stored.empty() && written && paused_after(now, stored.front(), *written);
   const bool moves_up =
       !is_first(viewing_, stored) &&
       (stored.empty() || paused_later || source == stored.begin() || follows(now, stored.front()));

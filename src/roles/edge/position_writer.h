@@ -20,6 +20,9 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   // `saved`, `unsaved` or `ticket`.
   using Answer = std::function<void(Time now, const wire::EdgeMessage& answer)>;
 
+  // The `pressed_ago` of a save that was written before the admission.
+  static constexpr Duration kUnknownAge = Duration::max() / 2;
+
   PositionWriter(Time now, PositionStore& store, Random& random, PositionKey key,
                  std::uint64_t viewing, Answer answer);
 
@@ -44,6 +47,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   wire::Ticket give_ticket(Time now, std::uint64_t epoch, std::optional<Frame> first);
   // When the ticket was given that the save answers, if it answers one.
   Time written_after(Time now, const wire::Save& save) const;
+  // The earliest at which the save in hand can have been written, if anything limits that.
+  std::optional<Time> earliest_writing(Time now) const;
   void begin_next(Time now);
   void judge_update(Time now);
   void revise_list(Time now);
@@ -70,6 +75,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   std::uint64_t viewing_;
   Answer answer_;
   Time opened_;
+  Duration first_pressed_ago_ = kUnknownAge;  // In the first save since then that had one.
 
   PositionStore::Result known_;     // The store's latest answer.
   std::optional<Frame> began_at_;   // Of a viewing that started here, until it has a place.

@@ -42,7 +42,8 @@ void Saver::on_stall(bool silence) {
 
 void Saver::want(Time now, Frame position) {
   if (erased_ || rests_at(position)) return;
-  moved_in_pause_ |= resting_ && position != (wanted_ ? wanted_ : acknowledged_);
+  // A sitting of which nothing is stored needs the age of its pause to go first.
+  moved_in_pause_ |= !pressed_at_ && resting_ && position != (wanted_ ? wanted_ : acknowledged_);
   resting_ = paused_at_.has_value();
   wanted_ = position;
   wanted_at_ = now;

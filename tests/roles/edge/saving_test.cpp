@@ -337,6 +337,32 @@ TEST_F(Saving, APauseThatWasHeldUpOvertakesNoLaterSave) {
   expect_superseded_by(phone, 1000);
 }
 
+TEST_F(Saving, APauseGoesFirstThoughItsPageAnswersNoTicket) {
+  watch_and_save(900);
+  Client& phone = start_in_an_outage(5000);
+  send(phone, {.position = 5001, .claim = true, .pressed_ago = 0s, .stamp = 0});
+  send(phone, {.position = 5100, .pressed_ago = 1s, .paused_ago = 0s, .stamp = 0});
+  EXPECT_THAT(places(), ElementsAre(5100, 900));
+}
+
+TEST_F(Saving, APauseWithNoTicketCountsFromTheAdmissionAndTheTimePlayedSince) {
+  for (const bool played_last : {false, true}) {
+    Client& laptop = watch_and_save(900);
+    Client& phone = start_in_an_outage(5000);
+    const Time pressed = world.now();
+    send(phone, {.position = 5001, .claim = true, .pressed_ago = 0s, .stamp = 0});
+    world.run_for(1s);
+    save(laptop, 1000);
+    const Time saved = world.now();
+    world.run_for(5s);
+    const Duration age = played_last ? 0s : world.now() - saved + 2s;
+    send(phone,
+         {.position = 5100, .pressed_ago = world.now() - pressed, .paused_ago = age, .stamp = 0});
+    EXPECT_EQ(places().at(0), played_last ? 5100U : 1000U);
+    store.records.clear();
+  }
+}
+
 TEST_F(Saving, APauseOvertakesNothingByAClockThatMayBeFast) {
   watch_and_save(900);
   Client& phone = start_in_an_outage(5000);

@@ -165,6 +165,9 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     } else if (verb == "saved") {
       ASSERT_FALSE(edge.saves.empty());
       EXPECT_EQ(edge.saves.back().position, take<Frame>(line));
+    } else if (verb == "dated" || verb == "undated") {
+      ASSERT_FALSE(edge.saves.empty());
+      EXPECT_EQ(edge.saves.back().paused_ago.has_value(), verb == "dated");
     } else if (verb == "dialled") {
       EXPECT_EQ(edge.handshakes, take<int>(line));
     } else if (verb == "heard-beats") {

@@ -53,7 +53,7 @@ export class Saver {
   private pressedAfter = 0;
   /** Present until a save from after that press is answered. */
   private pressedAt?: number;
-  /** From the first save of a pause, until a seek in it. */
+  /** From the first save of a pause, until a seek in it once the sitting has been stored. */
   private paused?: { at: number; wallTime: number };
   private stamp = 0;
   /** The latest position was wanted in the present pause. */
@@ -125,7 +125,8 @@ export class Saver {
 
   want(position: number): void {
     if (this.erased || this.restsAt(position)) return;
-    if (this.resting && position !== (this.unsettled ?? this.acknowledged)) this.paused = undefined;
+    const moved = this.resting && position !== (this.unsettled ?? this.acknowledged);
+    if (moved && this.pressedAt === undefined) this.paused = undefined;
     if (!this.resting && !this.options.playing())
       this.paused ??= { at: this.environment.now(), wallTime: this.wallTime };
     this.resting = !this.options.playing();

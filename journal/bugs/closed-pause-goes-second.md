@@ -1,0 +1,14 @@
+# A pause in a stall of the store stayed behind an older place if the student then left
+
+**State:** fixed
+**Cost:** none
+
+An independent tester (a model) found it. While the store was frozen for 5 s, a student played from a link, paused, and left the page. Both places were kept, but "continue" began at the old one.
+
+**Cause.** Since [pauses have an age](earlier-pause-overtakes-later-device.md), only a ticket's answer limited how long one had been on its way, and a closed page gives none.
+
+**Fix.** The edge has a second limit. A connection's first save was written after its admission, and the difference in `pressed_ms` tells how much later the pause's save was. A pause that is later than the first place even by that count needs no ticket. The players are unchanged.
+
+**Limits.** The count leaves out the time from the admission to that first save, and a save inside a `play` has no such limit. If the page closes and the count proves nothing, its pause is kept in second place.
+
+**Tests.** `Saving.APauseGoesFirstThoughItsPageAnswersNoTicket` and `Saving.APauseWithNoTicketCountsFromTheAdmissionAndTheTimePlayedSince`.
