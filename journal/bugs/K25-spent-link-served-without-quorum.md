@@ -1,6 +1,6 @@
 # Without a quorum, an edge played on for a spent link
 
-**State:** fixed
+**State:** partly fixed
 **Cost:** in an outage, a read every 5 s for each connected bare token
 
 An independent tester (a model) found it. The connection stayed even after the store was back.

@@ -14,3 +14,5 @@ A single note would not do: the first nightly backup of the new, empty store wou
 
 **What is left** has no fix: if etcd is lost too, nothing remains that knew of the erasure. `KnownBug.AnOutdatedLedgerRevivesAStudentIfNothingElseIsLeft` shows it.
 If etcd only does not answer, `restore` says so and goes on, because the store must be able to return without it.
+
+A reviewer (a model) adds that `erase` only warns if etcd is away. Until the next backup, nothing then notes that erasure.

@@ -1,6 +1,6 @@
 # An edge with another library closed lectures on the other edges
 
-**State:** fixed
+**State:** partly fixed
 
 **Cost:** new fields between nodes. Putting another library in place needs `lectures restored`
 

@@ -1,6 +1,6 @@
 # With no quorum, a student's own outage sent them back
 
-**State:** fixed
+**State:** partly fixed
 **Cost:** optional fields in `play`, `unsaved` and the answers of witnesses
 
 An independent tester (a model) showed it. Two seconds without Wi-Fi cost all that they had watched since the store failed.

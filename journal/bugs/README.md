@@ -5,33 +5,25 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
 | [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed where [a cookie](../one-time-links.md) can be kept | Where storage and cookies are denied, Back signs the student out. |
-| [backup-leaves-sign-out-off-ledger](backup-leaves-sign-out-off-ledger.md) | A sign-out from 0.5.0 or another machine never reaches the ledger, so a restore undoes it | open | none |
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
-| [card-starts-late-with-silent-home-edge](card-starts-late-with-silent-home-edge.md) | While the edge that served the page is frozen, every lecture that it opens starts late | open | none |
+| [card-starts-late-with-silent-home-edge](card-starts-late-with-silent-home-edge.md) | While the edge that served the page is frozen, every lecture that it opens starts late | partly fixed | none |
 | [changes-never-pass-failing-studio](changes-never-pass-failing-studio.md) | nginx did not pass over a studio that answered 503 to a POST | partly fixed | the proxy's settings must be written again. A creation without a `key` that is sent again may leave an empty upload |
-| [cut-director-shrinks-capacity](cut-director-shrinks-capacity.md) | A cut between the director and stream servers has newcomers refused beside idle servers | open | none |
-| [dashboard-misleads](dashboard-misleads.md) | The dashboard and the zones' outlook mislead | open | none |
-| [dead-proxy-raises-no-alert](dead-proxy-raises-no-alert.md) | No alert fires for a proxy that has been dead since the edges started | open | none |
-| [drain-stacks-key-frames](drain-stacks-key-frames.md) | Draining an edge under a class on slides breaks the rate for good | open | none |
-| [earlier-pause-overtakes-later-device](earlier-pause-overtakes-later-device.md) | After an outage, an earlier pause goes before the device that played last | open | none |
-| [edge-drops-servers-that-director-cannot-hear](edge-drops-servers-that-director-cannot-hear.md) | Edges hang up on sound stream servers that the director cannot hear, so a crash strands viewers for good | open | none |
-| [failing-studio-draws-all-bodies](failing-studio-draws-all-bodies.md) | During one upload, nginx sends every caption file to the studio that has lost its library | open | none |
+| [closed-pause-goes-second](closed-pause-goes-second.md) | A pause in a stall of the store stayed behind an older place if the student then left | partly fixed | none |
+| [dashboard-misleads](dashboard-misleads.md) | The dashboard misled in five ways | partly fixed | an edge that has been silent stays out of the totals for about 2 s more |
+| [drain-stacks-key-frames](drain-stacks-key-frames.md) | Draining an edge under a class on slides breaks the rate for good | fixed, but for the window that holds the move | A stream that is moved merges with no other for 10 s |
+| [first-copy-makes-cluster-foreign](first-copy-makes-cluster-foreign.md) | The first copy of a media folder made nodes refuse the cluster's library | partly fixed | a copy of a folder must get `identity` before its first description |
 | [frames-new-tab-is-signed-out](frames-new-tab-is-signed-out.md) | A tab that is opened from another site's frame is not signed in | open | none |
-| [frozen-edges-promises-outlive-it](frozen-edges-promises-outlive-it.md) | A frozen edge's promised slots stay taken for up to 13 s | open | none |
-| [halved-link-strands-viewers](halved-link-strands-viewers.md) | A lone edge's halved link stays full, and a few who are shed never hear it | open, and rarer. [The trace](../jammed-links.md#the-halved-link-traced) found other causes than this page guesses | Those who stay lose the rate for 10 s or more, at worst to the end of the run. Up to six others get no more frames and no `detached` |
-| [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | open | A healthy edge drains for a moment, and may hand viewers over |
+| [halved-link-strands-viewers](halved-link-strands-viewers.md) | A lone edge's halved link stays full, and a few who are shed never hear it | fixed in simulation, and kept in the few real runs that were made. See [the fix](#the-fix). Those who stay [still lose the rate](K17.md) at first | A node also refuses newcomers while a full queue drops its packets. After a collapse to a seventh, an edge may shed twice and keep a fifth of those who would fit |
 | [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
-| [hls-stays-beside-drained-edge](hls-stays-beside-drained-edge.md) | A player stays on HLS, and saves no place, while its page's edge refuses beside an idle one | open | none |
 | [K1-two-old-disks-lose-a-save](K1-two-old-disks-lose-a-save.md) | Two old disks of five answer without an acknowledged save | open | none |
 | [K12](K12.md) | An edge that was cut off from the store left its viewers unsaved, if there was no director or no room | fixed, wherever a stream server reaches the store | stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica |
 | [K13-frozen-after-overload-goes-on-unsaved](K13-frozen-after-overload-goes-on-unsaved.md) | Victims of an edge that had been overloaded went on unsaved | partly fixed | with no quorum, a recovery from an overloaded edge waits for one failed save |
 | [K14-sent-back-with-healthy-store](K14-sent-back-with-healthy-store.md) | After a lone edge's outage, a distant store was called `no_quorum` | partly fixed | if the store really lacks its quorum then, going back takes up to 1 s longer |
+| [K15-own-outage-revives-old-place](K15-own-outage-revives-old-place.md) | A late save brought back a place that had been replaced | partly fixed | one more round trip for a viewing that plays on after its place was replaced. If its page closes just then, that unacknowledged save is dropped |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
-| [K16-sitting-in-outage-goes-second](K16-sitting-in-outage-goes-second.md) | A sitting within an outage stayed behind an older place | partly fixed | an optional field, `follows`, in `save` |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
-| [K17-position-past-the-end-is-kept](K17-position-past-the-end-is-kept.md) | A position past the end is kept as it was sent | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
 | [K20](K20.md) | Starts miss 500 ms near a failure | partly fixed | none |
 | [K20-restore-while-down-reuses-id](K20-restore-while-down-reuses-id.md) | A restore with the cluster down reused an id | partly fixed | `lectures restored` needs a running node |
@@ -42,75 +34,64 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K24](K24.md) | K24: multicast broke the rate with 20,000 viewers | open | none |
 | [K24-restored-library-reopens-lecture](K24-restored-library-reopens-lecture.md) | `lectures restored` reopened closed lectures in silence | partly fixed | a lecture that was trimmed, replaced or otherwise closed since the backup must be released again |
 | [K25](K25.md) | K25: no release night has passed at full size | open | none |
+| [K25-spent-link-served-without-quorum](K25-spent-link-served-without-quorum.md) | Without a quorum, an edge played on for a spent link | partly fixed | in an outage, a read every 5 s for each connected bare token |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
 | [K26-spent-link-opens-after-restore](K26-spent-link-opens-after-restore.md) | A link that was used after the backup opens again | open | none |
-| [K28-outdated-ledger-revives-erased-student](K28-outdated-ledger-revives-erased-student.md) | An outdated ledger brings an erased student back | open | none |
+| [K28-outdated-ledger-revives-erased-student](K28-outdated-ledger-revives-erased-student.md) | An outdated ledger brought an erased student back | fixed where etcd outlives the store | `erase`, `sign-out`, `backup` and `restore` each call etcd, and wait up to two seconds for each member that is silent |
 | [K29](K29.md) | K29: a start waits behind a failure's handshakes at a busy proxy | open | none |
+| [K29-erasure-misses-copies](K29-erasure-misses-copies.md) | An erasure does not reach earlier backups, `set-aside` files or dead disks | open | none |
 | [K30](K30.md) | K30: tests that were loosened after a failing run | fixed, but for the stall that the ten-slot seeds still find | none |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
-| [K30-two-readings-show-one-student](K30-two-readings-show-one-student.md) | Two readings of the figures show one student's viewing | open | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
-| [K31-one-pass-takes-reserve-on-each-edge](K31-one-pass-takes-reserve-on-each-edge.md) | One pass takes a stream from the reserve on each edge | open | none |
+| [K31-one-pass-takes-reserve-on-each-edge](K31-one-pass-takes-reserve-on-each-edge.md) | One pass takes a stream from the reserve on each edge | fixed while a director is in reach. Open without one | While the reserve is in use, each edge hears up to 128 claims a second, of 28 bytes, from every edge |
 | [K35-no-issuer-shares-first-issuers-places](K35-no-issuer-shares-first-issuers-places.md) | Students with no issuer share places with a first issuer that 0.3.1 chose | open | none |
+| [K39-cluster-stays-collapsed](K39-cluster-stays-collapsed.md) | Edges whose processors are full stay collapsed | open, and much milder in simulation. The run that showed it was not repeated | A node that collapses keeps about a third of its work. Its room returns within 2 minutes, or 15 if it collapses again |
 | [K4-edge-takes-retired-machines-store](K4-edge-takes-retired-machines-store.md) | A restarted edge saved into a store that retired machines had founded | partly fixed | a shard's members keep dialling the addresses that they replaced, ten times a second. Another store cannot be founded at such an address while they reach it |
-| [K44-restart-beside-dead-replica-stops-saving](K44-restart-beside-dead-replica-stops-saving.md) | With one of three replicas dead, a restart of another stops the shard | open | none |
+| [K44-restart-beside-dead-replica-stops-saving](K44-restart-beside-dead-replica-stops-saving.md) | With one of three replicas dead, an orderly restart of another stopped the shard | fixed for an orderly stop. [A crash has no fix](K9.md) | one of three stops voting at SIGTERM, 1.5 s before it exits |
 | [K45-edge-waits-for-bucket](K45-edge-waits-for-bucket.md) | An edge that starts without its bucket plays nothing | open | none |
-| [K45-edge-without-director-refuses-all](K45-edge-without-director-refuses-all.md) | An edge with no director and no kept map refuses everyone | open | none |
-| [K5-zeroed-sound-passes-in-silence](K5-zeroed-sound-passes-in-silence.md) | A WAV file with a hole of zeros is ingested with no warning | open | none |
-| [K51-reset-zone-stays-unsaved](K51-reset-zone-stays-unsaved.md) | A cut that resets connections leaves the director's zone unsaved | open | none |
+| [K46-foreign-library-closes-lectures](K46-foreign-library-closes-lectures.md) | An edge with another library closed lectures on the other edges | partly fixed | new fields between nodes. Putting another library in place needs `lectures restored` |
+| [K60-one-costly-second-closes-young-node](K60-one-costly-second-closes-young-node.md) | One costly second closes a young node | fixed, but for the first three seconds | A node's room grows sooner when its work becomes much cheaper |
+| [K64-paused-viewer-leaves-stalled-edge](K64-paused-viewer-leaves-stalled-edge.md) | A paused viewer left an edge that stalled for 0.6 s | open | none |
+| [K68-upgrade-stops-saving](K68-upgrade-stops-saving.md) | The upgrade from 0.4.0 stops saving | open | none |
+| [K8-own-outage-sends-back](K8-own-outage-sends-back.md) | With no quorum, a student's own outage sent them back | partly fixed | optional fields in `play`, `unsaved` and the answers of witnesses |
 | [K9](K9.md) | With one replica dead, a second that restarts never serves | mended by [five replicas](../five-replicas.md). It stays a limit of three | availability |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
 | [last-edge-refuses-every-start](last-edge-refuses-every-start.md) | The last edge left refused every start once | partly fixed | on an edge that is really cut off and holds a viewer who came back, a start at a chosen frame plays unsaved until it is handed over |
-| [load-fails-trimmed-lecture](load-fails-trimmed-lecture.md) | `convoy load` reports broken promises for a lecture that a teacher has trimmed | open | none |
-| [lone-student-refused-on-idle-edge](lone-student-refused-on-idle-edge.md) | The only student on a slow edge is refused at two seeks a second | open | none beyond that of [the share](one-students-seeks-refuse-others.md) |
-| [look-up-removes-watched](look-up-removes-watched.md) | A look at one moment takes "Watched" from a finished lecture | open | none |
+| [listed-zones-merge-apart](listed-zones-merge-apart.md) | Zones that keep their students near take more streams than promise 5 allows | open | streams. Simulated, `brief` takes 24.9/√P against 17, and `study` 11.9 against 8 |
+| [look-up-removes-watched](look-up-removes-watched.md) | A look at one moment takes "Watched" from a finished lecture | partly fixed | `viewing` in the answer of `/places` |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
 | [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
-| [new-director-misjudges-lost-zone](new-director-misjudges-lost-zone.md) | A director elected after a zone's loss leaves a third of the room unused | open | none |
 | [nginx-replay-revives-cancelled-upload](nginx-replay-revives-cancelled-upload.md) | nginx repeats an abandoned creation, and so brings a cancelled upload back as an empty one | open | none |
 | [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
-| [one-large-frame-closes-idle-edge](one-large-frame-closes-idle-edge.md) | One large frame in a lecture makes an idle edge refuse every start | open | none |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
-| [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. Open across edges | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
-| [passing-read-errors-stop-shard](passing-read-errors-stop-shard.md) | Three seconds of read errors on three disks stop the shard until `accept-loss` | open | none |
+| [own-outage-still-sends-back](own-outage-still-sends-back.md) | With no quorum, a student's own outage still sends them back if it closes their connection | open | none |
+| [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. [Across edges](K31-one-pass-takes-reserve-on-each-edge.md) it was mended later | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
-| [paused-victim-loses-place](paused-victim-loses-place.md) | A paused viewer with a full buffer cannot resume in a full cluster after their edge's crash | open | none |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
-| [receipt-halves-bearable-sync-time](receipt-halves-bearable-sync-time.md) | With syncs of 100 ms, the receipt has four "continues" in ten refused | open | none |
-| [refused-earlier-recovers-late](refused-earlier-recovers-late.md) | A viewer who had to wait for room takes up to 5 s to recover | open | none |
-| [removed-shard-pages-for-a-day](removed-shard-pages-for-a-day.md) | After a shard is removed, a healthy store pages "places are not saved" | open | none |
+| [repeated-restored-opens-copies](repeated-restored-opens-copies.md) | A second `lectures restored` opened a hidden lecture at nodes with a copy | partly fixed | copies of a folder need such a lecture's description again before its teachers can watch it there |
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
-| [resume-in-full-cluster-asks-larger-picture](resume-in-full-cluster-asks-larger-picture.md) | On a full link, a student who pauses for a moment cannot resume, as the player insists on a larger picture | open | none |
-| [returned-server-unused-without-director](returned-server-unused-without-director.md) | With no director, edges never dial a stream server that has come back, so the next crash strands viewers | open | none |
-| [returning-zone-gives-reserve-away](returning-zone-gives-reserve-away.md) | A returning zone gives the reserve to newcomers, so the next zone's loss strands viewers | open | none |
-| [returning-zone-sheds-viewers](returning-zone-sheds-viewers.md) | A zone's return overfills the other zones' stream servers with padding | open | none |
-| [scrolling-in-pause-gives-up-place](scrolling-in-pause-gives-up-place.md) | A paused student who scrolls down the course's page loses their place on the edge | open | none |
+| [restored-trusts-lagging-read](restored-trusts-lagging-read.md) | `lectures restored` reopened a closed lecture if one read lagged | fixed, unless a listing lags too | the command writes each closed lecture's description once more, a byte longer |
+| [retried-pause-revives-place](retried-pause-revives-place.md) | After an outage of the store, a paused tab's retry brings back a replaced place | open | none |
+| [scrolling-in-pause-gives-up-place](scrolling-in-pause-gives-up-place.md) | A paused student who scrolls down the course's page loses their place on the edge | partly fixed | up to seven paused frames of a student stay connected out of sight |
 | [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | open | none |
 | [seed-1402572](seed-1402572.md) | Viewers go back while three returned replicas wait for a fourth | open | Saving stopped for 14 s, 9 s of them with four of five replicas running. Twelve viewers went back |
 | [seed-1402757](seed-1402757.md) | A newcomer who acts three times in 32 ms is refused for slots | open | One refusal |
 | [seed-1408202](seed-1408202.md) | A seek is late when its edge dies while another is frozen | open | One first frame after 510 ms |
 | [seed-4401491](seed-4401491.md) | A start is late when a stream server and then its edge go deaf | open | One first frame after 683 ms |
-| [seed-9309893](seed-9309893.md) | One simulation reports a wrong "continue" | open | none |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
+| [severed-or-alone](severed-or-alone.md) | A zone cannot tell a cut from the other zones' death | open | time, one refusal, or play that is unsaved until the cut ends |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
-| [sized-cluster-refuses-its-trace](sized-cluster-refuses-its-trace.md) | A cluster built as `sim --size` says refuses students of the same trace | open | none |
-| [sleeping-links-refuse-start](sleeping-links-refuse-start.md) | One stalled server has a start refused, as the other distant servers' links are asleep | open | none |
-| [speed-change-late-at-frozen-edge](speed-change-late-at-frozen-edge.md) | A change of speed spends 200 ms waiting for a route, and then starts late | open | none |
-| [speed-in-outage-refused-late](speed-in-outage-refused-late.md) | With no quorum, a change of speed in a waiting "continue" is refused late | open | none |
-| [status-alarms-after-install](status-alarms-after-install.md) | The installation's last check shows false TROUBLE lines | open | none |
+| [stall-without-director-closes-node](stall-without-director-closes-node.md) | With no director, room that a node gives up at a stall does not come back | open | none |
+| [stalling-server-is-used-again](stalling-server-is-used-again.md) | Edges give new streams to a server that keeps stalling | open | those viewers are interrupted if a later stall lasts about 700 ms |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
-| [stored-overlaps-block-other-captions](stored-overlaps-block-other-captions.md) | A track of 0.5.0 with many overlapping cues keeps every other language out | open | none |
-| [streams-stay-away-from-idle-home](streams-stay-away-from-idle-home.md) | In a nearly full cluster, streams never move back to their own zone's idle servers | open | none |
 | [tabs-started-together-share-one-pass](tabs-started-together-share-one-pass.md) | Two screens of one account that start together count as one pass | fixed for screens that start on one edge | none |
-| [taking-offer-in-full-cluster-stops-lecture](taking-offer-in-full-cluster-stops-lecture.md) | In a full cluster, "Continue from 20:01" ends a playing student's stream and gives their place away | open | none |
+| [taking-offer-in-full-cluster-stops-lecture](taking-offer-in-full-cluster-stops-lecture.md) | In a full cluster, "Continue from 20:01" ends a playing student's stream and gives their place away | partly fixed | none |
 | [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too | A launch in a tab loads one more small page and its script. |
 | [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | fixed by [kept places](../kept-places.md) | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
+| [unchanged-captions-conflict](unchanged-captions-conflict.md) | A colleague's other edit keeps an open editor from replacing captions | open | none |
 | [upgrade-ends-open-lecture](upgrade-ends-open-lecture.md) | After an upgrade, a student's own launch ended her open lecture | partly fixed | none |
 | [upgrade-keeps-expired-summaries](upgrade-keeps-expired-summaries.md) | After an upgrade, old summaries stayed but `export` hid them | partly fixed | summaries may stay for a second `summary_days` after an upgrade |
-| [upgrade-replaces-unedited-config](upgrade-replaces-unedited-config.md) | With an unedited config, the upgrade's step 1 breaks its step 2, and then `erase` and `export` | open | none |
 | [upgrade-voids-download-links](upgrade-voids-download-links.md) | The upgrade from 0.5.0 voids links to copies | open | a link from before the upgrade gets 410, up to six hours early. The lecture's page gives a new one |
-| [victims-wait-beside-drained-edge](victims-wait-beside-drained-edge.md) | Victims wait for good beside a drained edge that is running and empty | open | none |
-| [viewer-who-keeps-up-cut-as-slow](viewer-who-keeps-up-cut-as-slow.md) | A viewer who keeps up is detached as `slow_reader` | open | none |
 | [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed. [Kept places](../kept-places.md) ended the last case, a save of 0.3.1 on the same day | see [K2](K2.md#the-third-fix) |
 | [abandoned-replace-returns](abandoned-replace-returns.md) | An interrupted `replace` was carried out by the next one, and stopped a shard | fixed | none |
 | [add-shard-copies-no-erasure](add-shard-copies-no-erasure.md) | `add-shard` gave earlier erasures no copy | fixed | `add-shard` reads the whole store once more |
@@ -124,6 +105,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [back-uses-other-course](back-uses-other-course.md) | Back within one page still used another course's token | fixed | That Back loads the page again. |
 | [back-uses-other-courses-token](back-uses-other-courses-token.md) | Back to one course's lecture used another course's token | fixed | none |
 | [back-without-storage-shows-last-student](back-without-storage-shows-last-student.md) | With storage denied, Back showed the last student's page | fixed | Where storage is denied, Back from another page signs the student out, as a reload always did. They open the lectures from their course again. This includes a course page's frame in a browser that blocks other sites' storage. |
+| [backup-leaves-sign-out-off-ledger](backup-leaves-sign-out-off-ledger.md) | A sign-out from 0.5.0 or another machine never reached the ledger, so a restore undid it | fixed | none |
+| [backup-passes-with-lost-ledger](backup-passes-with-lost-ledger.md) | The nightly backup passed although its ledger was lost | fixed | a backup on a machine that does not have the ledger now exits with 3 |
+| [backup-vouches-for-outdated-ledger](backup-vouches-for-outdated-ledger.md) | A backup made an outdated ledger pass | fixed | etcd's note grows by 40 bytes for each student who is erased or signed out, in each store that used the ledger. By that count, etcd's default limit of 1.5 MiB takes about 39,000. Past it, commands warn that they could not note the ledger |
 | [bad-cue-drops-mp4-track](bad-cue-drops-mp4-track.md) | One bad cue dropped a whole MP4 subtitle track | fixed | none |
 | [bad-index-empties-table](bad-index-empties-table.md) | A table with a damaged index was salvaged as empty | fixed | the program links LZ4, which RocksDB already needs. A salvage holds such a table in memory, and needs room for a copy |
 | [bad-sector-in-wal](bad-sector-in-wal.md) | An unreadable write-ahead log defeated the salvage | fixed | none |
@@ -186,6 +170,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [copy-stalls-rewinders](copy-stalls-rewinders.md) | A file copy on a stream server's machine stopped students who had rewound | fixed | victims can again overfill a link that another program uses steadily |
 | [copy-stops-at-damaged-note](copy-stops-at-damaged-note.md) | One note that the store could not give stopped a whole copy | fixed | none |
 | [copy-stops-at-unnamed-description](copy-stops-at-unnamed-description.md) | Copy stopped at a damaged description in the folder, and did not say which | fixed | none |
+| [copy-strands-much-edited-lecture](copy-strands-much-edited-lecture.md) | A second `lectures copy` left a much edited lecture behind | fixed | one empty object for each description that is copied |
 | [copy-takes-cut-file](copy-takes-cut-file.md) | `lectures copy` published a file that was cut short | fixed | a copy reads each lecture twice |
 | [copy-takes-lecture-without-original](copy-takes-lecture-without-original.md) | A copy took a new lecture without its original | fixed | none |
 | [cpp-player-gate-and-lead-in](cpp-player-gate-and-lead-in.md) | Two faults of the web player were in the C++ player too | fixed | none |
@@ -194,6 +179,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [crowded-edge-refuses-resume](crowded-edge-refuses-resume.md) | A crowded edge refused every resume of students whose own edge was cut off | fixed | such a student is still refused once, and asks again within a second |
 | [current-time-takes-link](current-time-takes-link.md) | Reading `currentTime` gave a link's moment to the wrong lecture | fixed | none |
 | [cut-avi-ingested-silently](cut-avi-ingested-silently.md) | An AVI file that was cut between two chunks was shortened with no warning | fixed | Ingest reads the head of each chunk of an AVI file once more. The time was not measured. |
+| [cut-director-shrinks-capacity](cut-director-shrinks-capacity.md) | A cut between the director and stream servers has newcomers refused beside idle servers | fixed | none |
 | [cut-edge-passes-for-sound](cut-edge-passes-for-sound.md) | An edge that was cut off for under a second passed for sound | fixed | with no quorum, a student's own outage still sends them back if their edge has just lost every stream server |
 | [cut-key-file-taken](cut-key-file-taken.md) | A key file that was cut inside a secret replaced the good keys | fixed | A hand-made key with an id of 8 hexadecimal digits and a secret of under 64 needs the line `# whole: ID` above it. |
 | [cut-off-edge-keeps-unfed-viewers-unsaved](cut-off-edge-keeps-unfed-viewers-unsaved.md) | An edge that was cut off kept viewers who needed no stream, and never saved them | fixed | none |
@@ -202,9 +188,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [cut-wmv-ingested-silently](cut-wmv-ingested-silently.md) | An unfinished copy of a WMV or WMA file became a short lecture | fixed | none |
 | [damage-after-salvage](damage-after-salvage.md) | After a salvage, a lost table went unnoticed | fixed | none |
 | [damaged-description-opens-early](damaged-description-opens-early.md) | An edge with a damaged description went by the old one | fixed | availability: a lecture whose new description cannot be read is left to other nodes at once |
+| [damaged-log-delays-studio](damaged-log-delays-studio.md) | A bucket's damaged log delayed a studio's start | fixed | none |
 | [damaged-object-stops-library](damaged-object-stops-library.md) | One damaged description in a bucket stopped the whole library | fixed | two more requests after a read that fails |
 | [dead-edges-return-to-map](dead-edges-return-to-map.md) | One node's return put long-dead edges back in the map | fixed | an edge that was lost with most others gets the map, and any order, up to 4 s after it returns |
 | [dead-first-address](dead-first-address.md) | A host whose first address was silent was never reached | fixed | Speed, not measured: three more system calls for each dial. |
+| [dead-proxy-raises-no-alert](dead-proxy-raises-no-alert.md) | No alert fired for a proxy that had been dead since the edges started | fixed | an edge that cannot reach `proxy.url` pages until its first request, and then raises a ticket |
 | [deaf-edge-holds-last-save](deaf-edge-holds-last-save.md) | A deaf edge kept a stopped viewer's last save for 4.5 s | fixed | none |
 | [decoder-errors-stop-picture](decoder-errors-stop-picture.md) | Three errors of the decoder stopped the picture for good | fixed | none |
 | [delay-in-rush-closes-edge](delay-in-rush-closes-edge.md) | While viewers were arriving, a longer route closed an idle node for 3 s | fixed | In the steepest rushes on an edge's unstated link, earlier viewers lose the rate again: see [K16](K16.md) |
@@ -222,6 +210,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [drain-leaves-keyless-edge](drain-leaves-keyless-edge.md) | `convoy drain` emptied the last edge that could check tokens | fixed | the last sound node of a role cannot be drained while the others are impaired. SIGTERM still stops it |
 | [drain-leaves-keyless-edge-again](drain-leaves-keyless-edge-again.md) | Any small trouble let a drain leave only a keyless edge | fixed | a new field in a node's report |
 | [drain-lost-after-etcd-outage](drain-lost-after-etcd-outage.md) | A drain that only its node had heard was lost when both it and the director restarted | fixed | an undrain that its node has not heard is lost if etcd loses it and the director restarts |
+| [drain-misses-unheard-server](drain-misses-unheard-server.md) | `drain` exits with 0 for a stream server that the director cannot hear | fixed | the drain of a stream server that is frozen or switched off fails, although the order is kept |
 | [drain-order-lost](drain-order-lost.md) | A change of director lost an order to drain or undrain | fixed | new fields on the control link and in etcd's record. The commands take about a second longer |
 | [drain-stuck-on-unready-edge](drain-stuck-on-unready-edge.md) | A drain offered its viewers only to an edge that could not serve | fixed | none |
 | [drain-to-unusable-edge](drain-to-unusable-edge.md) | A drain kept offering an edge that viewers could not use | fixed | a stream whose first offer fails for another reason may go to an edge that does not own its band |
@@ -232,10 +221,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [earlier-backup-blocks-later](earlier-backup-blocks-later.md) | Of two backups of one store, the earlier won if it was restored first | fixed | none known |
 | [earlier-backup-wins](earlier-backup-wins.md) | Of two backups of one store, the earlier won | fixed | see [restore-drops-erased-student](restore-drops-erased-student.md) |
 | [earlier-link-signs-next-student-out](earlier-link-signs-next-student-out.md) | After an outage, the earlier student's link won | fixed | none |
+| [earlier-pause-overtakes-later-device](earlier-pause-overtakes-later-device.md) | After an outage, an earlier pause goes before the device that played last | fixed | `paused_ms` and `stamp` in `save`, in place of the unreleased `follows`. A place that is stored late has the time of its pause, from which it also expires once it is not the first |
 | [earlier-releases-erasure-has-no-copy](earlier-releases-erasure-has-no-copy.md) | An erasure by 3915fcf was lost with its shard, or kept out what she saved afterwards | fixed | with two or more shards, each replica reads its erasures at its start and hourly, and sends each to every other shard |
 | [earlier-save-passes-gate](earlier-save-passes-gate.md) | A stalled screen went on while a save of an earlier frame was on its way | fixed | One more save after a failure that follows a seek closely. |
 | [early-current-time-sticks](early-current-time-sticks.md) | A `currentTime` that was set early was ignored, and never changed | fixed | none |
 | [early-link-not-followed](early-link-not-followed.md) | A copied link was not followed before the release | fixed | none |
+| [edge-drops-servers-that-director-cannot-hear](edge-drops-servers-that-director-cannot-hear.md) | Edges hang up on sound stream servers that the director cannot hear, so a crash strands viewers for good | fixed | an edge dials a server that is gone about once a second, for a day |
 | [edge-starts-with-empty-catalogue](edge-starts-with-empty-catalogue.md) | An edge that started while the store gave no object said that every course was empty | fixed | while a description is unreadable, a list or search that would be empty gets status 503 |
 | [edge-with-one-server-stays-in-use](edge-with-one-server-stays-in-use.md) | An edge that reached only some stream servers told players to wait | fixed | While a dead server is still in the map, players of a full cluster ask several edges |
 | [edges-defect-to-empty-store](edges-defect-to-empty-store.md) | A short outage moved running edges to an empty store for good | fixed | availability: after a disaster, edges need a restart if some shard's old addresses stay silent |
@@ -264,12 +255,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [export-to-full-disk](export-to-full-disk.md) | Commands exited 0 when their output could not be written | fixed | none |
 | [failed-remove-half-done](failed-remove-half-done.md) | A removal that failed in a bucket left the lecture marked as removed | fixed | none |
 | [failed-syncs-stop-shard](failed-syncs-stop-shard.md) | A passing I/O error on three disks stopped the shard | fixed | after such an error a replica checks all its files before it returns |
+| [failing-studio-draws-all-bodies](failing-studio-draws-all-bodies.md) | During one upload, nginx sent every caption file to the studio that had lost its library | fixed | the proxy's settings must be written again. nginx may keep 4 MiB of a request in a temporary file before any token is checked, where it kept 1 MiB |
 | [fast-clock-defeats-retention](fast-clock-defeats-retention.md) | One replica's fast clock made positions outlive the retention period | fixed | one more field between replicas |
 | [fast-clock-evicts-newest-place](fast-clock-evicts-newest-place.md) | After a fast clock, a later place was pushed out before earlier ones | fixed | two devices' saves that reach replicas in different orders may need one more round |
 | [fast-edge-clock-defeats-erasure](fast-edge-clock-defeats-erasure.md) | An edge's fast clock defeated `erase` | fixed | a new field in batches |
 | [faster-in-outage-freezes](faster-in-outage-freezes.md) | Choosing a faster speed in a silent outage froze the picture for over 4 s | fixed | A faster speed that is granted after 420 ms takes one more request, or two if it came with a resume or a seek. A resume that is not admitted in 420 ms goes on in the buffer's rendition. |
 | [few-unreachable-keep-slots](few-unreachable-keep-slots.md) | An edge that was cut off from a few of its viewers kept their slots | fixed | While any sampled viewer has been silent for 1.2 s, the edge asks the kernel about one connection of each stream, a few times a second |
 | [fifth-page-of-places-refused](fifth-page-of-places-refused.md) | A large course's page got 429 for its own places | fixed | none |
+| [figures-need-writable-library](figures-need-writable-library.md) | Figures got 503 while the library took no writes | fixed | meanwhile they stay as they were last seen. A course's first reading of a lecture still gets 503 |
 | [file-name-garbles-title](file-name-garbles-title.md) | A file name that is not UTF-8 gave a garbled title | fixed | none |
 | [finished-elsewhere-erases-other-place](finished-elsewhere-erases-other-place.md) | A repeated first save erased a place that was never played from | fixed | none |
 | [firefox-frame-scrolls-needlessly](firefox-frame-scrolls-needlessly.md) | In Firefox a question in a frame scrolled the page although it was in sight | fixed | Firefox no longer scrolls to a question that only the outer page's bar covers |
@@ -277,8 +270,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [firefox-hidden-tab-freezes](firefox-hidden-tab-freezes.md) | In Firefox a lecture stood still for 1.6 s when its tab was hidden | fixed | none |
 | [firefox-leaves-unsaved](firefox-leaves-unsaved.md) | Firefox saved nothing on the way to another site | fixed | One more save when a student leaves a page. |
 | [firefox-misses-covering-bar](firefox-misses-covering-bar.md) | In Firefox, an offer under the page's own bar counted as read | fixed | none |
+| [firefox-uploads-changed-file](firefox-uploads-changed-file.md) | In Firefox, a file that changes during its upload becomes a lecture of both files | fixed | the page reads and checksums each file twice, so a large upload pauses before its last chunk. A chunk of 64 MiB passes through memory |
 | [firefox-without-cookies-blank](firefox-without-cookies-blank.md) | In a Firefox that blocks other sites' cookies, a launch ended in a blank frame | fixed | none |
-| [first-copy-makes-cluster-foreign](first-copy-makes-cluster-foreign.md) | The first copy of a media folder made nodes refuse the cluster's library | fixed | a copy of a folder must get `identity` before its first description |
 | [first-issuer-inherits-places](first-issuer-inherits-places.md) | A cluster's first `issuer` got the places of a platform that had none | fixed | a platform that gains an issuer must set `former_issuer = "none"` to keep its places. An edge with no issuer also asks the store which was first |
 | [flapping-network-ends-saving](flapping-network-ends-saving.md) | Two outages in a row moved a player to HLS for good | fixed | on a network that drops handshakes in silence, HLS starts 2 s later |
 | [floating-picture-wrong-in-pause](floating-picture-wrong-in-pause.md) | In a pause, picture in picture showed black or the wrong slide | fixed | the window's button shows Pause for those 0.4 s |
@@ -290,6 +283,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [fragmented-mp4-loses-captions](fragmented-mp4-loses-captions.md) | An MP4 file in fragments lost its subtitle track | fixed | none |
 | [frames-sign-out-keeps-key](frames-sign-out-keeps-key.md) | Sign out in a frame left the key to another tab's token | fixed | none |
 | [freeze-raises-room](freeze-raises-room.md) | After a freeze of 0.6 s, an edge reckons its room about 6% larger | fixed | The edge may admit a few more viewers than it should, out of the fifth of its processor that it keeps free |
+| [frozen-edges-promises-outlive-it](frozen-edges-promises-outlive-it.md) | A frozen edge's promised slots stay taken for up to 13 s | fixed | A link stays awake while its edge's promises take over 1/32 of that server |
 | [frozen-store-noticed-late](frozen-store-noticed-late.md) | `convoy status` could show no trouble 10 s after a store froze | fixed | one read of `changed` that gets no answer in 3 s makes that node report an outage until its next scan. The alert waits a minute |
 | [frozen-studio-holds-up-others](frozen-studio-holds-up-others.md) | A frozen studio could stop every other studio of a folder | fixed | none |
 | [full-cache-disk-never-evicts](full-cache-disk-never-evicts.md) | Once a cache's disk was full, no uncached lecture played again | fixed | one look at the disk's room for each chunk |
@@ -310,7 +304,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [harmless-edit-unconfirmed-after-restore](harmless-edit-unconfirmed-after-restore.md) | After a restore, a new title answered `confirmed: false` | fixed | none |
 | [hdr-without-tags-refused](hdr-without-tags-refused.md) | HDR footage that names only its curve was refused | fixed | none |
 | [header-limit-in-pieces](header-limit-in-pieces.md) | Headers that came in pieces passed their limit | fixed | none |
+| [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | fixed | while a shard is cut off, each edge dials its silent replicas twice a second |
 | [herd-on-young-edges-moves-many](herd-on-young-edges-moves-many.md) | A premiere on edges that have just started can move over a twentieth of the viewers | fixed | A few more handovers than intended. Nobody was refused or detached, and no promise broke |
+| [here-buttons-give-zero-on-hls](here-buttons-give-zero-on-hls.md) | With the preview on HLS, the editor's "here" buttons give 0:00 | fixed | none |
 | [hidden-frame-reads-offer](hidden-frame-reads-offer.md) | In a frame, an offer that was scrolled away at once counted as read | fixed | none |
 | [hidden-lecture-restarts-course-list](hidden-lecture-restarts-course-list.md) | The page after a hidden lecture began the list again | fixed | `before` may now get 409, and a program must then ask for the first page again |
 | [hidden-lecture-says-no-access](hidden-lecture-says-no-access.md) | A hidden lecture told its own students that they had no access | fixed | none |
@@ -320,7 +316,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [high-erasure-deletes-later-save](high-erasure-deletes-later-save.md) | `restore` deleted a place that was saved after an erasure and its loss | fixed | an erasure's copy uses its sequence for a time. A copy that `restore` rebuilds from the erasure may tell only the day. If it is needed in turn, an old disk's places of that day stay, and the student is named |
 | [hls-ignores-early-current-time](hls-ignores-early-current-time.md) | HLS ignored a `currentTime` that was set before `ready` | fixed | none |
 | [hls-never-renews-token](hls-never-renews-token.md) | HLS did not call `refreshToken` in the token's last minute | fixed | none |
+| [hls-new-link-drops-captions](hls-new-link-drops-captions.md) | A new HLS link turned the captions off and reset the speed | fixed | none |
+| [hls-return-in-full-screen](hls-return-in-full-screen.md) | Leaving HLS in full screen left a lecture that took no click or key | fixed | none |
+| [hls-return-repeats-ready](hls-return-repeats-ready.md) | Leaving HLS raised `ready` again | fixed | none |
 | [hls-starts-at-zero-after-store-pause](hls-starts-at-zero-after-store-pause.md) | HLS took an unanswered look-up for "no place" | fixed | while the store has no quorum, HLS waits unless the student chooses the beginning |
+| [hls-stays-beside-drained-edge](hls-stays-beside-drained-edge.md) | A player stays on HLS, and saves no place, while its page's edge refuses beside an idle one | fixed | a look may open up to ten connections in turn, while edges refuse |
 | [hung-description-stops-scans](hung-description-stops-scans.md) | One hung description kept a node from seeing any change | fixed | a thread for each hung description |
 | [hung-descriptions-hide-sound-ones](hung-descriptions-hide-sound-ones.md) | 64 descriptions that hung cost every lecture after them | fixed | a scan takes 2 to 4 s more for each 64 that hang |
 | [hung-disk-blocks-catching-up](hung-disk-blocks-catching-up.md) | One hung disk kept four sound replicas without a quorum | fixed | a replica whose disk takes over 4 s for one page refuses to be copied meanwhile |
@@ -337,6 +337,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ipv6-listen-loses-link-rate](ipv6-listen-loses-link-rate.md) | Listening on IPv6 lost the link rate, multicast and local metrics | fixed | none |
 | [joined-ogg-video-keeps-first](joined-ogg-video-keeps-first.md) | Of joined takes of Ogg video, only the first is kept | fixed | none |
 | [joined-takes-lose-second](joined-takes-lose-second.md) | Joined captures with no sound lost their second take | fixed | none |
+| [just-opened-lecture-stays-refused](just-opened-lecture-stays-refused.md) | A page that meets an edge just before it sees an opening stays refused | fixed | a page that is rightly refused asks twice more, and shows the refusal at once as before |
 | [K1](K1.md) | A ticket of a lost store outranked the new store's places | fixed | protocol between nodes: a save is sent with the origin 3, which earlier replicas refuse, so replicas must be upgraded before edges. One more round to the store for the first save over another viewing's place. Not timed |
 | [K10-director](K10-director.md) | An edge that restarted with no director served nobody | fixed | format: edges and stream servers keep a file `last-heard` in a `data` folder |
 | [k10-no-start-without-bucket](k10-no-start-without-bucket.md) | K10: a stream server that restarted without its bucket played nothing | fixed | a small file for each lecture, on each stream server |
@@ -344,23 +345,26 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K13](K13.md) | K13: the audit's `burst` refused plays while over 6% of the slots were free | fixed | In a rush an edge may ask each of its servers before it refuses, within the same deadline |
 | [k14-buffered-speed-change](k14-buffered-speed-change.md) | K14: screens stall when buffers hide demand that has no slot | fixed | A resume, seek or change of speed that plays from the buffer and needs a further stream waits for the edge's answer: a round trip or a handshake, and 420 ms at most. Near the limit, each opens a stream for a moment. While no stream server is in reach, such an action is refused. The protocol has a new field, `book` |
 | [K15](K15.md) | K15: an edge's death on a stated link harmed the survivors' viewers | fixed | An edge's link admits 1 kB/s less for each viewer: 24% fewer viewers of 128-byte frames, and 0.5% fewer of real video |
-| [K15-own-outage-revives-old-place](K15-own-outage-revives-old-place.md) | A late save brought back a place that had been replaced | fixed | one more round trip for a viewing that plays on after its place was replaced. If its page closes just then, that unacknowledged save is dropped |
+| [K16-sitting-in-outage-goes-second](K16-sitting-in-outage-goes-second.md) | A sitting within an outage stayed behind an older place | fixed | one more round trip for such a pause |
+| [K17-position-past-the-end-is-kept](K17-position-past-the-end-is-kept.md) | The protocol's text said that a position past the end is saved as the length | fixed | none |
 | [K18](K18.md) | K18: a node shed a second time on 0.3 s of measurement | fixed | none |
 | [K18-retry-of-made-edit-conflicts](K18-retry-of-made-edit-conflicts.md) | The retry of an edit that was made reported a conflict | fixed | none |
 | [K19-held-up-deletion-discards-retried-upload](K19-held-up-deletion-discards-retried-upload.md) | A held-up deletion discarded an upload that had been finished since | fixed | a `DELETE` of an upload that is whole and not yet converted needs `?revision=` |
 | [K2](K2.md) | A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance | fixed | epochs have 16 digits in messages. One save in 120 takes two more rounds, to renew its ticket. A backup has one more entry, which earlier releases pass over |
-| [K2-grown-shard-serves-as-three](K2-grown-shard-serves-as-three.md) | A grown shard served as its old three | fixed | availability: a shard of three whose config already names five needs one of the other two to answer, if a disk is lost while all restart |
+| [K2-grown-shard-serves-as-three](K2-grown-shard-serves-as-three.md) | A grown shard served as its old three | fixed | availability: a shard of three whose config already names five needs one of the other two to answer, if a disk is lost while all restart. `grow` cannot end while a member is away |
 | [K21](K21.md) | Recovery took just over 3 s when faults coincide | fixed | see [seed 807981](seed-807981.md) |
 | [K22-malformed-times-show-as-words](K22-malformed-times-show-as-words.md) | A cue's malformed times were shown as words | fixed | a cue's second line that begins like `10:30 --> 11:00` is refused |
 | [K23-edge-without-director-serves-closed-lecture](K23-edge-without-director-serves-closed-lecture.md) | An edge that missed a closing, and found no director, served the lecture | fixed | with no director, an edge that starts serves no stored lecture until it reaches the admin port of another edge or a stream server |
-| [K25-spent-link-served-without-quorum](K25-spent-link-served-without-quorum.md) | Without a quorum, an edge played on for a spent link | fixed | in an outage, a read every 5 s for each connected bare token |
 | [K27](K27.md) | Whoever reached etcd could drain a node or name a director | fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K28](K28.md) | One flood of connections kept every newcomer waiting | fixed | Availability: beyond 20,000 connections that are neither viewers nor nodes, the oldest of the busiest address is closed. That may be a browser's idle connection. |
 | [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
 | [K3-restore-pushes-out-live-place](K3-restore-pushes-out-live-place.md) | A restore deleted a place that both the store and its backup held | fixed | none |
-| [K46-foreign-library-closes-lectures](K46-foreign-library-closes-lectures.md) | An edge with another library closed lectures on the other edges | fixed | new fields between nodes. Putting another library in place needs `lectures restored` |
+| [K30-two-readings-show-one-student](K30-two-readings-show-one-student.md) | Two readings of the figures showed one student's viewing | fixed | after a span has been read, up to four later students of it are held back, perhaps for good. A reading may write to the library |
+| [K45-edge-without-director-refuses-all](K45-edge-without-director-refuses-all.md) | An edge with no director and no kept map refuses everyone | fixed | such an edge does not know that it, or a stream server, was drained |
 | [K47-both-openings-of-a-link-lose](K47-both-openings-of-a-link-lose.md) | Two openings of one link both lost | fixed | opening a link takes two writes of the store, where it took one |
 | [K5](K5.md) | "Continue" returned a save that was answered with `ticket` | fixed | see [K1](K1.md) |
+| [K5-zeroed-sound-passes-in-silence](K5-zeroed-sound-passes-in-silence.md) | A WAV file with a hole of zeros was ingested with no warning | fixed | a passage that was muted to exact zeros draws the warning too |
+| [K51-reset-zone-stays-unsaved](K51-reset-zone-stays-unsaved.md) | A cut that resets connections leaves the director's zone unsaved | fixed | while half of the zones have no edge that is heard, a killed node leaves the map after up to 1.8 s, and not 0.5 |
 | [K52-frozen-ingest-holds-up-writers](K52-frozen-ingest-holds-up-writers.md) | A writer that froze while clearing drafts held up the others | fixed | one more lock file in the folder. A confined conversion, which makes a draft too, may now set and test such locks |
 | [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list, and its row fails if the file has a later time |
 | [K6-styled-captions-lose-latex](K6-styled-captions-lose-latex.md) | Captions with a styling order lost LaTeX that begins with r | fixed | a style's name in small letters, such as `{\rsign}`, stays as text unless its own line has another order |
@@ -368,7 +372,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K7-copy-leaves-finished-upload](K7-copy-leaves-finished-upload.md) | A move to a bucket left a finished upload behind | fixed | none |
 | [k7-second-take-lost](k7-second-take-lost.md) | K7: a second take was lost | fixed | such an MPEG-TS file is copied among the drafts before it is converted |
 | [K8](K8.md) | An edge that started while one shard was down served no shard | fixed | see [lost-shard-flips-issuer](lost-shard-flips-issuer.md) |
-| [K8-own-outage-sends-back](K8-own-outage-sends-back.md) | With no quorum, a student's own outage sent them back | fixed | optional fields in `play`, `unsaved` and the answers of witnesses |
 | [K9-pause-overwritten-by-rewind](K9-pause-overwritten-by-rewind.md) | A paused viewer was sent back, and the pause was saved over | fixed | none |
 | [kept-connection-ignores-new-pass](kept-connection-ignores-new-pass.md) | A victim was refused on a connection that had shown an older pass | fixed | one more signature is checked for each request |
 | [kept-link-beats-newer-link](kept-link-beats-newer-link.md) | A kept link overrode a newer link to the same lecture | fixed | none |
@@ -378,6 +381,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [keyless-edge-is-ready](keyless-edge-is-ready.md) | An edge with no platform keys called good tokens bad | fixed | Protocol: status 503, the reason `no_keys`, and a WebSocket that closes with 1013 and no `error`. |
 | [keys-behind-103](keys-behind-103.md) | An interim answer was taken for the platform's keys | fixed | One thread for each fetch. A key set may have 1 MiB. |
 | [killed-backup-blocks-next](killed-backup-blocks-next.md) | In a container, one killed backup made every later one fail | fixed | none |
+| [killed-backup-stays-for-good](killed-backup-stays-for-good.md) | What a killed backup had written stayed for good | fixed | none |
 | [killed-edit-then-busy-store](killed-edit-then-busy-store.md) | After an interrupted edit, a busy store stopped that lecture | fixed | if a writer dies between its write and its count, and the store then fails, nodes go by the old description until it is back |
 | [killed-ffprobe-condemns-upload](killed-ffprobe-condemns-upload.md) | A killed ffprobe condemned a good upload | fixed | none |
 | [killed-sweep-leaves-video-in-bucket](killed-sweep-leaves-video-in-bucket.md) | A sweep that broke off left the video in the bucket | fixed | none |
@@ -414,6 +418,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [list-twin-lecture](list-twin-lecture.md) | A list opened a postponed or removed lecture through its twin | fixed | a row fails where two lectures hold or held its recording |
 | [load-enters-teachers-figures](load-enters-teachers-figures.md) | `convoy load` entered teachers' figures | fixed | a new optional claim in tokens |
 | [load-excuses-unsaved](load-excuses-unsaved.md) | `convoy load` passed a run in which saves went unanswered | fixed | none. Saved measurements gain a field, and older ones still open |
+| [load-fails-trimmed-lecture](load-fails-trimmed-lecture.md) | `convoy load` reported broken promises for a trimmed lecture | fixed | none |
+| [lone-student-refused-on-idle-edge](lone-student-refused-on-idle-edge.md) | The only student on a slow edge is refused at two seeks a second | fixed | One student who floods seeks can keep about two fifths of an idle link busy |
 | [long-lecture-cannot-export](long-lecture-cannot-export.md) | A lecture of over four hours could not be exported | fixed | none |
 | [long-trailer-kills-node](long-trailer-kills-node.md) | One HTTP request with a long trailer ended any node | fixed | none |
 | [longer-route-closes-edge](longer-route-closes-edge.md) | 20 ms more round trip closed an edge, and made it drop viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
@@ -446,6 +452,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [named-characters-left-raw](named-characters-left-raw.md) | Some named characters came out as their names | fixed | the program links Gumbo in place of libxml2. A list warns of captions that an earlier release stored with a name that is now read otherwise, until they are set again |
 | [never-reconnects-behind-proxy](never-reconnects-behind-proxy.md) | After an outage the player stayed cut off, or failed over slowly | fixed | after six failed handshakes in a row, the next connection takes an HTTP exchange and a round trip longer |
 | [new-captions-give-500](new-captions-give-500.md) | Just after a correction, captions got 500 | fixed | a failed read of a lecture's file is followed by one of its description |
+| [new-director-misjudges-lost-zone](new-director-misjudges-lost-zone.md) | A director elected after a zone's loss leaves a third of the room unused | fixed | the record in etcd is rewritten when a room has changed by 5%, at most every 30 s |
 | [new-key-same-kid-refused](new-key-same-kid-refused.md) | A new platform key under the old id was not fetched | fixed | Bad signatures, like unknown keys, can make an edge fetch the keys every 2 s, and such a launch waits that long for its refusal. |
 | [new-token-ignored-after-refusal](new-token-ignored-after-refusal.md) | A new token was not used after a refused load | fixed | none |
 | [new-token-overwrites-other-student](new-token-overwrites-other-student.md) | After a change of token, one student's place was saved over another's | fixed | see [K1](K1.md) |
@@ -483,6 +490,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [old-tab-after-expiry](old-tab-after-expiry.md) | After a position expired, an old tab overwrote another device's place | fixed | see [K1](K1.md) |
 | [older-read-closes-lecture](older-read-closes-lecture.md) | A read that lags by two edits closes the lecture | fixed | none |
 | [one-damaged-object-stops-copy](one-damaged-object-stops-copy.md) | One damaged description in the bucket stopped `lectures copy` | fixed | none |
+| [one-large-frame-closes-idle-edge](one-large-frame-closes-idle-edge.md) | One large frame in a lecture makes an idle edge refuse every start | fixed | Classes at different places in a lecture, which meet outsized key frames at one moment, are not foreseen |
 | [one-lecture-stops-all-search](one-lecture-stops-all-search.md) | Indexing one lecture stopped every search on its edge | fixed | the indexer runs at niceness 10, not 19. A large track is read once for each turn |
 | [one-odd-key-voids-key-set](one-odd-key-voids-key-set.md) | One odd entry voided the platform's key set | fixed | none |
 | [one-slow-viewer-sheds-others](one-slow-viewer-sheds-others.md) | One viewer's slow link made a quiet edge drop the others | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
@@ -499,18 +507,23 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [other-edit-drops-unchanged-lecture](other-edit-drops-unchanged-lecture.md) | A change to another lecture made an abandoned write count as a change | fixed | none |
 | [other-tab-forgets-speed](other-tab-forgets-speed.md) | A change of volume undid the speed that another tab had remembered | fixed | none |
 | [other-traffic-empties-room](other-traffic-empties-room.md) | A file copy on a quiet node's machine took nine tenths of its room, also after it had ended | fixed | [victims may overfill](victims-overfill-shared-link.md) a link that another program uses steadily |
+| [outlook-ignores-capacity](outlook-ignores-capacity.md) | The room left after a zone's loss ignored `edge.capacity` | fixed | a zone is `short` once the other edges' ceilings are below the load, although victims may pass a ceiling |
 | [overlapping-cues-exhaust-studio](overlapping-cues-exhaust-studio.md) | One caption file exhausted a studio's memory | fixed | captions past the new limits are refused, and a lecture that already stores such ones gets no copies |
 | [overlapping-cues-stall-others-copies](overlapping-cues-stall-others-copies.md) | Captions within the limits held up other courses' copies | fixed | a lecture's tracks share one limit on overlaps |
 | [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-link-signs-student-out](own-link-signs-student-out.md) | A student's own link ended her launch | fixed | none |
 | [own-release-blocks-hiding](own-release-blocks-hiding.md) | A teacher's own Release kept her from hiding the lecture | fixed | none |
+| [own-save-hides-colleagues-captions](own-save-hides-colleagues-captions.md) | After a save of its own, an open editor overwrites a colleague's captions | fixed | one more request for each change of captions. After any change by a colleague, a teacher must open the lecture again to replace or delete its captions |
+| [package-takes-over-shared-library](package-takes-over-shared-library.md) | Upgrading the package takes a shared library from the studio, or fails | fixed | none |
 | [page-never-passes-frozen-studio](page-never-passes-frozen-studio.md) | Behind nginx, the teacher's page never got past a frozen studio | fixed | the proxy's settings must be written again. The page takes twice as long to say that its only studio is frozen |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
+| [passing-read-errors-stop-shard](passing-read-errors-stop-shard.md) | Three seconds of read errors on three disks stopped the shard until `accept-loss` | fixed | a running replica with a truly bad sector stays out about 15 s longer |
 | [past-release-publishes](past-release-publishes.md) | A mistyped year published a hidden lecture | fixed | none |
 | [pause-in-frame-listener](pause-in-frame-listener.md) | A pause from a `frame` listener on a busy page left a black picture | fixed | none |
 | [paused-on-unready-edge-never-resumes](paused-on-unready-edge-never-resumes.md) | Viewers paused on an unready edge could not resume anywhere | fixed | none |
 | [paused-page-overrides-later-progress](paused-page-overrides-later-progress.md) | A paused player hid another device's later progress | fixed | one read of the store when the list is shown beside or after a paused player |
+| [paused-victim-loses-place](paused-victim-loses-place.md) | A paused viewer with a full buffer cannot resume in a full cluster after their edge's crash | fixed | a handshake for each such viewer, 3 to 8 s after the failure |
 | [phone-frame-hides-choices](phone-frame-hides-choices.md) | In a frame as wide as a phone, a choice was cut off and then covered | fixed | none |
 | [pick-dated-in-platforms-future](pick-dated-in-platforms-future.md) | A pick was dated in the platform's future | fixed | none |
 | [pick-gives-relative-link](pick-gives-relative-link.md) | A pick gave a link with no host | fixed | none |
@@ -534,8 +547,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [queued-edit-hits-another-lecture](queued-edit-hits-another-lecture.md) | The teacher's page removed the wrong lecture | fixed | none |
 | [quiet-slides-overbook-link](quiet-slides-overbook-link.md) | While a lecture showed a still slide, an edge overbooked its stated link | fixed | A link admits by each lecture's busiest 10 s, so fewer viewers of mostly still lectures |
 | [read-during-clock-jump-loses-place](read-during-clock-jump-loses-place.md) | A place that was read during a clock jump stayed hidden | fixed | none |
+| [readdressed-server-counts-twice](readdressed-server-counts-twice.md) | A stream server that restarts with another `advertise` counts twice | fixed | none |
 | [ready-on-empty-folder](ready-on-empty-folder.md) | An edge with an empty library said that the course had no lectures | fixed | the list is answered with 503 until a new, empty folder has its first lecture |
+| [receipt-halves-bearable-sync-time](receipt-halves-bearable-sync-time.md) | With syncs of 100 ms, the receipt had four "continues" in ten refused | fixed | each commit's bytes are written twice, by two threads. That was not measured at a shard's full load |
 | [refilled-shard-forgets-first-issuer](refilled-shard-forgets-first-issuer.md) | A refilled shard saved before it held the first issuer | fixed | one more round for an edge's first writes after most of a shard has restarted |
+| [refused-earlier-recovers-late](refused-earlier-recovers-late.md) | A viewer who had to wait for room takes up to 5 s to recover | fixed | none |
 | [refused-files-vanish](refused-files-vanish.md) | Refused files vanished | fixed | none |
 | [refused-load-keeps-picture](refused-load-keeps-picture.md) | A refused load kept the last lecture's picture | fixed | The picture is black between two lectures. |
 | [refused-paused-seek-is-silent](refused-paused-seek-is-silent.md) | A paused seek that was refused left a blank screen and no word | fixed | none |
@@ -553,9 +569,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [removed-captions-stay](removed-captions-stay.md) | Captions that had been removed were tried for ever | fixed | none |
 | [removed-id-reused-after-copy](removed-id-reused-after-copy.md) | A library copied without its empty folders reused a removed lecture's id | fixed | none |
 | [removed-lecture-says-no-access](removed-lecture-says-no-access.md) | A launched student was told "no access" for a removed lecture | fixed | none |
+| [removed-shard-pages-for-a-day](removed-shard-pages-for-a-day.md) | After a shard was removed, a healthy store paged "places are not saved" | fixed | none |
 | [reopened-link-skips-offer](reopened-link-skips-offer.md) | Back to a link's moment overwrote the saved place | fixed | none |
 | [repeated-closing-falsely-confirmed](repeated-closing-falsely-confirmed.md) | A repeated closing was confirmed without asking any edge | fixed | none |
-| [repeated-restored-opens-copies](repeated-restored-opens-copies.md) | A second `lectures restored` opened a hidden lecture at nodes with a copy | fixed | copies of a folder need such a lecture's description again before its teachers can watch it there |
 | [repeated-write-deletes-live-video](repeated-write-deletes-live-video.md) | A write that a gateway repeated made `replace` delete its new video | fixed | such a failure may leave unused files |
 | [replace-overwrites-captions](replace-overwrites-captions.md) | `replace` deleted captions that no option named | fixed | none |
 | [replace-resets-key-interval](replace-resets-key-interval.md) | `replace` reset the key interval | fixed | none |
@@ -581,12 +597,16 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [restore-drops-places-silently](restore-drops-places-silently.md) | A restore dropped places that did not fit, and did not say so | fixed | `restore` prints students' ids |
 | [restore-ignores-backups-erasure](restore-ignores-backups-erasure.md) | A restore left an erased student's places on a disk that had missed the erasure | fixed | as for [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) |
 | [restore-lets-studio-reuse-id](restore-lets-studio-reuse-id.md) | During a restore a studio reused an id | fixed | one question to the director for each new id |
+| [restore-shuts-links-without-iat](restore-shuts-links-without-iat.md) | After a restore, no link without `iat` opened | fixed | [K26](K26-spent-link-opens-after-restore.md) is open again |
 | [restore-strands-no-issuer-students](restore-strands-no-issuer-students.md) | A restore gave the places of a platform with no issuer to an issuer that was tried once | fixed | none |
 | [restore-supersedes-lone-device](restore-supersedes-lone-device.md) | A restored place superseded the only device that was playing | fixed | a ticket may be up to 66 ms ahead of the clock |
+| [restore-under-fast-clock-shuts-links](restore-under-fast-clock-shuts-links.md) | A restore under fast clocks shut every new link | fixed | [K26](K26-spent-link-opens-after-restore.md) is open again |
 | [restore-undoes-sign-out](restore-undoes-sign-out.md) | Recovering a lost machine undid later sign-outs | fixed | format: 0.5.0 refuses a ledger that has a sign-out. `sign-out` fails, after its work in the store, if it cannot read or write the ledger |
+| [restored-skips-binned-lecture](restored-skips-binned-lecture.md) | `lectures restored` forgot the closings of a lecture that the backup had as removed | fixed | none |
 | [restored-upload-makes-twin-and-loses-original](restored-upload-makes-twin-and-loses-original.md) | A restored upload became a second lecture, whose removal took the first one's original | fixed | `lectures remove` of an uploaded lecture lists the library; no original is deleted while a description is unreadable |
 | [result-opens-other-language](result-opens-other-language.md) | A Spanish result opened with English captions | fixed | none |
 | [result-overrides-chosen-captions](result-overrides-chosen-captions.md) | A search's result overrode the chosen captions | fixed | an optional parameter `language` of `/moments` |
+| [resume-in-full-cluster-asks-larger-picture](resume-in-full-cluster-asks-larger-picture.md) | On a full link, a student who pauses for a moment cannot resume, as the player insists on a larger picture | fixed | such a resume takes one more request, 110 ms later |
 | [resumed-download-joins-two-files](resumed-download-joins-two-files.md) | A download that was resumed after a new chapter was corrupt | fixed | none of its own |
 | [resumed-download-mixes-copies](resumed-download-mixes-copies.md) | A resumed download joined two files | fixed | links from before the upgrade get 410, as do those that pass between an old edge and a new one |
 | [resumed-upload-joins-two-files](resumed-upload-joins-two-files.md) | A resumed upload joined two files | fixed | a page that resumes reads the stored parts once, as does the studio |
@@ -597,7 +617,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [return-from-hls-stops-lecture](return-from-hls-stops-lecture.md) | In a full cluster, the return from HLS stopped a lecture | fixed | a return from HLS takes a stream for one more round trip |
 | [return-from-hls-unmutes](return-from-hls-unmutes.md) | The return from HLS unmuted a lecture, and dropped its speed | fixed | none |
 | [returned-edge-routes-to-dead](returned-edge-routes-to-dead.md) | An edge that returned routed students to dead edges for 4 s | fixed | a director that was cut off together with some edges gives the others a partial map as they return, as 3915fcf did |
+| [returned-server-unused-without-director](returned-server-unused-without-director.md) | With no director, edges never dial a stream server that has come back, so the next crash strands viewers | fixed | none |
 | [returning-director-refuses-plays](returning-director-refuses-plays.md) | Plays were refused when a cut-off director returned | fixed | see [the second fix](dead-edges-return-to-map.md) |
+| [returning-zone-gives-reserve-away](returning-zone-gives-reserve-away.md) | A returning zone gives the reserve to newcomers, so the next zone's loss strands viewers | fixed | a node that wakes while no director is elected admits fewer newcomers until one is |
+| [returning-zone-sheds-viewers](returning-zone-sheds-viewers.md) | A zone's return overfills the other zones' stream servers with padding | fixed | distant links to a slow or busy server are warmed later, or less, so a first lead-in there can take more round trips |
 | [rewind-hides-offer](rewind-hides-offer.md) | The word about going back hid the offer of another place | fixed | none |
 | [rewound-after-network-blip](rewound-after-network-blip.md) | After an edge's own outage, viewers went back although the store was healthy | fixed | none |
 | [rival-saves-get-no-quorum](rival-saves-get-no-quorum.md) | Rival saves were told that a healthy store had no quorum | fixed | none |
@@ -643,13 +666,16 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-909171](seed-909171.md) | A save is late when a draining edge's refusal outranks two admissions | fixed | none |
 | [seed-917191](seed-917191.md) | Recovery is late when two replicas that serve in turn pass for a quorum | fixed | none |
 | [seed-9302983](seed-9302983.md) | A viewer of a deaf edge goes back although the store has a quorum | fixed | none |
+| [seed-9309893](seed-9309893.md) | One simulation reported a wrong "continue" | fixed | none |
 | [seek-at-failover-never-connects](seek-at-failover-never-connects.md) | Behind a proxy, a distant player cancelled its own dials | fixed | behind a proxy, a distant start whose first edge is frozen waits longer for the second |
 | [seek-ignored-after-refusal](seek-ignored-after-refusal.md) | After a final refusal, seeks were ignored | fixed | none |
+| [seek-in-pause-goes-second](seek-in-pause-goes-second.md) | A seek in a pause put an outage's sitting behind an older place | fixed | none |
 | [server-without-scheme](server-without-scheme.md) | `<convoy-player server="host:port">` failed, with a misleading message | fixed | a `server` that is a relative path must begin with `.` or `/` |
 | [sharing-course-opens-owners-hidden-lecture](sharing-course-opens-owners-hidden-lecture.md) | Another course's release opened a lecture to the owner's students | fixed | none |
 | [short-outage-fails-command](short-outage-fails-command.md) | A one-second outage of the bucket failed most lecture commands | fixed | a command takes half a minute to report a store that is away |
 | [short-stall-closes-edge](short-stall-closes-edge.md) | After a network stall of 500 ms, an idle edge refused newcomers and dropped viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [sign-out-leaves-token-in-tab](sign-out-leaves-token-in-tab.md) | Sign out left a working token in the tab's storage | fixed | a tab from before the upgrade is signed out at its next reload |
+| [sign-out-plays-on-at-silent-edge](sign-out-plays-on-at-silent-edge.md) | While the page's edge is silent, a lecture plays on after Sign out | fixed | none |
 | [sign-out-spares-uploading-tab](sign-out-spares-uploading-tab.md) | A tab that was uploading survived Sign out | fixed | none |
 | [signed-out-401-is-not-json](signed-out-401-is-not-json.md) | A request that a sign-out interrupted got a 401 that was not JSON | fixed | none |
 | [signed-out-tab-redirects-next-launch](signed-out-tab-redirects-next-launch.md) | A signed-out tab sent the next student to the last one's lecture | fixed | none |
@@ -657,8 +683,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [sigterm-hangs-on-hung-library](sigterm-hangs-on-hung-library.md) | A stream server with a hung file did not exit on SIGTERM | fixed | none |
 | [silent-after-edge-dies](silent-after-edge-dies.md) | A lecture played in silence once the edge that served the page had died | fixed | every page with the player has an audio context, and fetches the script for sound |
 | [six-uploads-block-teachers-page](six-uploads-block-teachers-page.md) | Six uploads blocked the teacher's page | fixed | none |
+| [sized-cluster-refuses-its-trace](sized-cluster-refuses-its-trace.md) | A cluster built as `sim --size` said refused students of the same trace | fixed | it asks for more edges |
 | [skip-under-trim-erases-place](skip-under-trim-erases-place.md) | A skip before Play erased a place that a trim had cut off | fixed | none |
 | [skip-while-refused-erases-place](skip-while-refused-erases-place.md) | A skip during a refused start erased the student's place | fixed | none |
+| [sleeping-links-refuse-start](sleeping-links-refuse-start.md) | One stalled server has a start refused, as the other distant servers' links are asleep | fixed | none |
 | [slow-captions-block-others-trims](slow-captions-block-others-trims.md) | One course's caption file held up every other course's trims | fixed | as many caption files are converted at once as there are courses that send one |
 | [slow-clock-edge-ends-lecture](slow-clock-edge-ends-lecture.md) | One edge with a slow clock ended a lecture | fixed | a request for a removed lecture goes to up to seven edges |
 | [slow-clock-revives-expired](slow-clock-revives-expired.md) | After a power cut, one slow clock brought expired places back | fixed | one more field in a replica's state, written once a day |
@@ -672,13 +700,16 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [source-overwritten-during-ingest](source-overwritten-during-ingest.md) | A file that was replaced during its conversion was never ingested | fixed | ingest reads each file twice more |
 | [spanish-page-gives-english-reasons](spanish-page-gives-english-reasons.md) | The Spanish page gave reasons in English | fixed | none |
 | [spare-twin-takes-name](spare-twin-takes-name.md) | After a change of director, a spare twin took the name of a working edge | fixed | a new field in a node's hello |
+| [speed-change-late-at-frozen-edge](speed-change-late-at-frozen-edge.md) | A change of speed spends 200 ms waiting for a route, and then starts late | fixed | a distant student's change of speed more often goes by the old route, or dials a rival |
 | [speed-change-starts-late](speed-change-starts-late.md) | A change of speed showed its first frame after 500 ms | fixed | that run starts with up to 200 ms less cushion |
+| [speed-in-outage-refused-late](speed-in-outage-refused-late.md) | With no quorum, a change of speed in a waiting "continue" is refused late | fixed | none |
 | [split-last-chunk-aborts-studio](split-last-chunk-aborts-studio.md) | A valid chunked request that arrived in pieces aborted the studio | fixed | none |
-| [stale-heir-loses-saves](stale-heir-loses-saves.md) | The handover at an orderly stop could lose acknowledged saves | fixed | [K9](K9.md) is open again for orderly stops |
+| [stale-heir-loses-saves](stale-heir-loses-saves.md) | The handover at an orderly stop could lose acknowledged saves | fixed | none |
 | [stale-read-deletes-lecture](stale-read-deletes-lecture.md) | One stale read made ingest delete what it had just published | fixed | after some rare failures unused files stay in the bucket |
 | [start-before-release](start-before-release.md) | `/start` answered before the release | fixed | Protocol: it now gives 403 with `Retry-After`. |
 | [start-in-lag-keeps-lecture-open](start-in-lag-keeps-lecture-open.md) | A read that lagged during a listing was never repeated | fixed | after a start a node lists the bucket twice, and reads up to 200 descriptions 11 times in half an hour |
 | [stats-etcd-tls](stats-etcd-tls.md) | `convoy stats` always failed with an encrypted etcd | fixed | none |
+| [status-alarms-after-install](status-alarms-after-install.md) | The installation's last check showed false TROUBLE lines | fixed | one more report to the director at each change of a node's condition |
 | [status-blind-to-volume-outage](status-blind-to-volume-outage.md) | `convoy status` showed no trouble while the bucket gave no object | fixed | three more reads for each scan while `changed` is damaged |
 | [status-silent-without-store](status-silent-without-store.md) | `convoy status` showed no trouble while no edge reached the store | fixed | none |
 | [step-after-refusal-undoes-seek](step-after-refusal-undoes-seek.md) | After a final refusal, a step by one frame undoes the seek before it | fixed | none |
@@ -687,6 +718,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [store-outage-slows-uploads](store-outage-slows-uploads.md) | Without a quorum, an upload waited a second for each part | fixed | until a studio hears that the store is back, which it asks every second, it may store parts other than the last for a teacher who has just been signed out |
 | [stored-caption-track-still-cannot-be-deleted](stored-caption-track-still-cannot-be-deleted.md) | A caption track of 0.5.0 still could not be deleted | fixed | `lectures replace` finds a malformed `--remove-captions` only after converting |
 | [stored-long-cue-stops-export](stored-long-cue-stops-export.md) | A long cue that 0.5.0 had stored stopped `lectures export` | fixed | none |
+| [stored-overlaps-block-other-captions](stored-overlaps-block-other-captions.md) | A track of 0.5.0 with many overlapping cues kept every other language out | fixed | none |
+| [streams-stay-away-from-idle-home](streams-stay-away-from-idle-home.md) | In a nearly full cluster, streams never move back to their own zone's idle servers | fixed | a crowd that arrives during such moves may take a few slots of the reserve |
+| [students-pages-small-faults](students-pages-small-faults.md) | Small faults of the student's pages | fixed | none |
 | [studio-401-is-not-json](studio-401-is-not-json.md) | A studio's 401 was not the documented JSON | fixed | none |
 | [studio-before-mount-loses-upload](studio-before-mount-loses-upload.md) | A studio that started before its mount confirmed uploads, and lost them | fixed | a library has a new file, `identity`. A studio is not ready until a director, an edge or a stream server has answered it |
 | [studio-takes-spent-link](studio-takes-spent-link.md) | Without a quorum, a studio took a spent link | fixed | without a quorum a program's bare token gets 503 at a studio |
@@ -748,10 +782,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [unsignable-launch-ends-edge](unsignable-launch-ends-edge.md) | A launch that could not be signed ended the edge | fixed | none |
 | [up-after-drain](up-after-drain.md) | `convoy up` could not start after a drain | fixed | none |
 | [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | fixed | After a handover or a recovery, a player sends up to four more reports |
+| [upgrade-replaces-unedited-config](upgrade-replaces-unedited-config.md) | An upgrade replaced a config that had never been edited | fixed | new settings' comments reach only `/usr/share/convoy/convoy.toml` |
 | [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |
 | [upload-without-room-waits-silently](upload-without-room-waits-silently.md) | An upload waited for room without a word | fixed | none |
 | [used-launch-undoes-sign-out](used-launch-undoes-sign-out.md) | Posting a launch again undid a sign-out | fixed | none |
 | [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfill a link that another program uses steadily | fixed | none |
+| [victims-wait-beside-drained-edge](victims-wait-beside-drained-edge.md) | Victims wait for good beside a drained edge that is running and empty | fixed | an edge that was reported as drained can have viewers again, until another edge takes them |
+| [viewer-who-keeps-up-cut-as-slow](viewer-who-keeps-up-cut-as-slow.md) | A viewer who keeps up is detached as `slow_reader` | fixed | none |
 | [waiting-link-undoes-sign-out](waiting-link-undoes-sign-out.md) | A link that waited for the store undid a Sign out | fixed | none |
 | [watched-again-stays-watched](watched-again-stays-watched.md) | A lecture stayed "Watched" when it was watched again | fixed | [look-up-removes-watched](look-up-removes-watched.md) is open again |
 | [weekly-compaction-never-comes](weekly-compaction-never-comes.md) | In a quiet store an erased id stayed in the files | fixed | speed: a replica compacts the keys that it gives to a new shard, and all its files after a restart that interrupts a purge. Format: the key `\xff/purge` |

@@ -1,6 +1,6 @@
 # While the edge that served the page is frozen, every lecture that it opens starts late
 
-**State:** fixed
+**State:** partly fixed
 **Cost:** none
 
 An independent tester (a model) found it, and wrote this account.

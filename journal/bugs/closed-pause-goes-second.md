@@ -1,6 +1,6 @@
 # A pause in a stall of the store stayed behind an older place if the student then left
 
-**State:** fixed
+**State:** partly fixed
 **Cost:** none
 
 An independent tester (a model) found it. While the store was frozen for 5 s, a student played from a link, paused, and left the page. Both places were kept, but "continue" began at the old one.

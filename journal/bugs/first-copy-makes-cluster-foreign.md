@@ -1,6 +1,6 @@
 # The first copy of a media folder made nodes refuse the cluster's library
 
-**State:** fixed
+**State:** partly fixed
 
 **Cost:** a copy of a folder must get `identity` before its first description
 

@@ -1,6 +1,6 @@
 # A second `lectures restored` opened a hidden lecture at nodes with a copy
 
-**State:** fixed
+**State:** partly fixed
 
 **Cost:** copies of a folder need such a lecture's description again before its teachers can watch it there
 

@@ -1,6 +1,6 @@
 # A paused student who scrolls down the course's page loses their place on the edge
 
-**State:** fixed
+**State:** partly fixed
 **Cost:** up to seven paused frames of a student stay connected out of sight
 
 An independent tester (a model) found it, and wrote this account.

@@ -1,6 +1,6 @@
 # In a full cluster, "Continue from 20:01" ends a playing student's stream and gives their place away
 
-**State:** fixed
+**State:** partly fixed
 **Cost:** none
 
 An independent tester (a model) found it, and wrote this account.

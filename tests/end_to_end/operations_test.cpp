@@ -91,6 +91,43 @@ TEST_F(Operations, ADrainHidesNoFaultThatWouldKeepTheNodeFromTakingOver) {
   EXPECT_NE(convoy({"drain", "edge-1", "--config", cluster_.config_file()}).exit_code, 0);
 }
 
+TEST_F(Operations, TheDrainOfAStreamServerThatCannotBeHeardFails) {
+  start({.edges = 1, .stream_servers = 2});
+  cluster_.inject("stream-2", SIGSTOP);
+  wait_until("it is down", [&] {
+    const auto nodes = nlohmann::json::parse(operate({"status", "--json"})).at("nodes");
+    return std::ranges::any_of(nodes, [](const nlohmann::json& node) {
+      return node.at("name") == "stream-2" && node.at("state") == "down";
+    });
+  });
+  const Outcome unheard = convoy({"drain", "stream-2", "--config", cluster_.config_file()});
+  EXPECT_NE(unheard.exit_code, 0);
+  EXPECT_THAT(unheard.errors, ::testing::HasSubstr("may still carry streams"));
+  cluster_.inject("stream-2", SIGKILL);
+  wait_until("its port refuses", [&] {
+    return convoy({"drain", "stream-2", "--config", cluster_.config_file()}).exit_code == 0;
+  });
+}
+
+TEST_F(Operations, AStreamServerWithANewAddressCountsOnce) {
+  start({.edges = 1, .stream_servers = 2});
+  const Address old = cluster_.config().nodes.at("stream-2").listen;
+  const Address renamed = "localhost" + old.substr(old.rfind(':'));
+  cluster_.inject("stream-2", SIGKILL);
+  wait_until("the edge has lost it", [&] { return stat("edge-1", "stream_servers") == 1; });
+  std::string settings = read_file(cluster_.config_file());
+  const std::string table = "[nodes.stream-2]\n";
+  settings.insert(settings.find(table) + table.size(), "advertise = '" + renamed + "'\n");
+  std::ofstream(cluster_.config_file()) << settings;
+  cluster_.start("stream-2");
+  wait_until("the map has it",
+             [&] { return operate({"status"}).find(renamed) != std::string::npos; });
+  // Longer than the edge waits between two dials of either address.
+  std::this_thread::sleep_for(3s);
+  wait_until("the edge has one link to each",
+             [&] { return stat("edge-1", "stream_servers") == 2; });
+}
+
 TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
   start({.edges = 1, .stream_servers = 1});
   const std::string taken = cluster_.probe().address_of("edge-1");
