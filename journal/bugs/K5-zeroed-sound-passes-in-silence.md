@@ -1,6 +1,6 @@
 # A WAV file with a hole of zeros was ingested with no warning
 
-**State:** fixed
+**State:** partly fixed
 **Cost:** a passage that was muted to exact zeros draws the warning too
 
 An independent tester (a model) found it. The middle third of a WAV file was zeros, as a broken copy leaves it. Ingest exited with 0 and said nothing.
@@ -12,5 +12,7 @@ The survey already lists each packet's checksum, which is 0 for zeros, so nothin
 Zeros before the first sound or in the last second are ordinary. A hole that fills no whole packet, which is under 8 KiB, can still pass.
 
 Asking that the hole begin at a disk block would spare muted passages, but an interrupted download ends anywhere.
+
+The first version warned of every pause in gated sound, which two older tests caught. Sound that begins in zeros and returns to them twice or more now draws no warning, so two holes in such a file pass.
 
 **Test.** `IngestTest.ZerosInUncompressedSoundAreNamed`.

@@ -50,6 +50,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K44-restart-beside-dead-replica-stops-saving](K44-restart-beside-dead-replica-stops-saving.md) | With one of three replicas dead, an orderly restart of another stopped the shard | fixed for an orderly stop. [A crash has no fix](K9.md) | one of three stops voting at SIGTERM, 1.5 s before it exits |
 | [K45-edge-waits-for-bucket](K45-edge-waits-for-bucket.md) | An edge that starts without its bucket plays nothing | open | none |
 | [K46-foreign-library-closes-lectures](K46-foreign-library-closes-lectures.md) | An edge with another library closed lectures on the other edges | partly fixed | new fields between nodes. Putting another library in place needs `lectures restored` |
+| [K5-zeroed-sound-passes-in-silence](K5-zeroed-sound-passes-in-silence.md) | A WAV file with a hole of zeros was ingested with no warning | partly fixed | a passage that was muted to exact zeros draws the warning too |
 | [K60-one-costly-second-closes-young-node](K60-one-costly-second-closes-young-node.md) | One costly second closes a young node | fixed, but for the first three seconds | A node's room grows sooner when its work becomes much cheaper |
 | [K64-paused-viewer-leaves-stalled-edge](K64-paused-viewer-leaves-stalled-edge.md) | A paused viewer left an edge that stalled for 0.6 s | open | none |
 | [K68-upgrade-stops-saving](K68-upgrade-stops-saving.md) | The upgrade from 0.4.0 stops saving | open | none |
@@ -363,7 +364,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K45-edge-without-director-refuses-all](K45-edge-without-director-refuses-all.md) | An edge with no director and no kept map refuses everyone | fixed | such an edge does not know that it, or a stream server, was drained |
 | [K47-both-openings-of-a-link-lose](K47-both-openings-of-a-link-lose.md) | Two openings of one link both lost | fixed | opening a link takes two writes of the store, where it took one |
 | [K5](K5.md) | "Continue" returned a save that was answered with `ticket` | fixed | see [K1](K1.md) |
-| [K5-zeroed-sound-passes-in-silence](K5-zeroed-sound-passes-in-silence.md) | A WAV file with a hole of zeros was ingested with no warning | fixed | a passage that was muted to exact zeros draws the warning too |
 | [K51-reset-zone-stays-unsaved](K51-reset-zone-stays-unsaved.md) | A cut that resets connections leaves the director's zone unsaved | fixed | while half of the zones have no edge that is heard, a killed node leaves the map after up to 1.8 s, and not 0.5 |
 | [K52-frozen-ingest-holds-up-writers](K52-frozen-ingest-holds-up-writers.md) | A writer that froze while clearing drafts held up the others | fixed | one more lock file in the folder. A confined conversion, which makes a draft too, may now set and test such locks |
 | [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list, and its row fails if the file has a later time |

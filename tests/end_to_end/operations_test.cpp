@@ -115,10 +115,7 @@ TEST_F(Operations, AStreamServerWithANewAddressCountsOnce) {
   const Address renamed = "localhost" + old.substr(old.rfind(':'));
   cluster_.inject("stream-2", SIGKILL);
   wait_until("the edge has lost it", [&] { return stat("edge-1", "stream_servers") == 1; });
-  std::string settings = read_file(cluster_.config_file());
-  const std::string table = "[nodes.stream-2]\n";
-  settings.insert(settings.find(table) + table.size(), "advertise = '" + renamed + "'\n");
-  std::ofstream(cluster_.config_file()) << settings;
+  cluster_.config().nodes.at("stream-2").advertise = renamed;
   cluster_.start("stream-2");
   wait_until("the map has it",
              [&] { return operate({"status"}).find(renamed) != std::string::npos; });
