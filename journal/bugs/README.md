@@ -642,6 +642,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [second-restore-reuses-ids](second-restore-reuses-ids.md) | A second restore reused ids | fixed | a new field between nodes |
 | [second-restore-undoes-first](second-restore-undoes-first.md) | Restoring an earlier backup after a later one set a student back | fixed | none |
 | [second-store-beside-running-shard](second-store-beside-running-shard.md) | Empty nodes founded a second store beside a running shard | fixed | speed: a new store is founded 0.1 s later |
+| [second-tab-asks-too-soon](second-tab-asks-too-soon.md) | Of two tabs that open one link together, one is told that it has been used | fixed | none |
 | [second-trim-drops-first-caption](second-trim-drops-first-caption.md) | Moving only a trim's end dropped the first caption | fixed | none |
 | [seed-1000376](seed-1000376.md) | A start whose first frame is lost waits too long for a second silent edge | fixed | none |
 | [seed-106592](seed-106592.md) | A new run was braked by the last one's holds | fixed | none |

@@ -10,6 +10,8 @@ import { setParameter } from "./page.js";
 const CHANNEL = "convoy.tabs";
 // A tab in the background may be slow to wake.
 const ASK_TABS_MS = 2000;
+// The tab that opened the same link a moment sooner may not have its own answer yet.
+const ASK_AGAIN_MS = 100;
 const RETRY_MS = 1000;
 const WATCH_MS = 1000;
 
@@ -59,13 +61,14 @@ function carriedToken(fragment: URLSearchParams): string | undefined {
 
 function askTabs(question: string): Promise<string | undefined> {
   if (!channel) return Promise.resolve(undefined);
-  return new Promise((resolve) => {
+  const asking = setInterval(() => tell({ question }), ASK_AGAIN_MS);
+  return new Promise<string | undefined>((resolve) => {
     channel.onmessage = ({ data }: MessageEvent<Word>) => {
       if (data.question === question && data.token) resolve(data.token);
     };
     tell({ question });
     setTimeout(() => resolve(undefined), ASK_TABS_MS);
-  });
+  }).finally(() => clearInterval(asking));
 }
 
 /** The link's sign-in, which an edge gives once. It throws the reason if it is refused. */

@@ -195,6 +195,20 @@ test("one link opens in two tabs, until the next student signs in", async (t) =>
   await expectNobody(await openTab(device, link), /^This link has been used/);
 });
 
+test("a second tab asks again if the first was not yet listening", async (t) => {
+  const device = await newDevice(t);
+  const link = (await cluster.convoy("token", "ada", "--link")).replace("#", "?lecture=3#");
+  await expectStudent(await openTab(device, link), "ada");
+  await device.addInitScript(`{
+    const post = BroadcastChannel.prototype.postMessage;
+    let unheard = 1;
+    BroadcastChannel.prototype.postMessage = function (word) {
+      if (unheard-- <= 0) post.call(this, word);
+    };
+  }`);
+  await expectStudent(await openTab(device, link), "ada");
+});
+
 test("a link that is refused does not leave its student signed in as the last", async (t) => {
   const page = await openTab(await newDevice(t), await linkFor("ada"));
   await expectStudent(page, "ada");
