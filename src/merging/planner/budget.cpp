@@ -13,6 +13,20 @@ constexpr double kRoundingRoom = 1e-9;
 // The drift that a fast stream may give up for larger messages.
 constexpr double kSpareSpeed = 0.008;
 
+Frame fewest_frames_in_window(SpeedPercent speed) {
+  const double nominal = nominal_frames_per_second(speed) * to_seconds(kRateWindow);
+  return static_cast<Frame>(std::ceil(nominal * (1 - kRateTolerance) - kRoundingRoom));
+}
+
+double drift_of(Frame frames, Duration time, double frame_rate) {
+  return frames / (frame_rate * to_seconds(time)) - 1;
+}
+
+// A window holds whole frames, so some speeds leave a little more room. It is not used.
+double drift_at_normal_speed(Frame (*frames)(SpeedPercent), Duration time) {
+  return drift_of(frames(kNormalSpeed), time, nominal_frames_per_second(kNormalSpeed));
+}
+
 }  // namespace
 
 Budget::Budget(const PlannerSettings& settings, SpeedPercent speed)
@@ -21,8 +35,7 @@ Budget::Budget(const PlannerSettings& settings, SpeedPercent speed)
       delay_(settings.delay),
       frame_rate_(nominal_frames_per_second(speed)),
       most_frames_(promise::most_frames_in_window(speed)),
-      fewest_frames_(static_cast<Frame>(std::ceil(
-          frame_rate_ * to_seconds(kRateWindow) * (1 - kRateTolerance) - kRoundingRoom))) {}
+      fewest_frames_(fewest_frames_in_window(speed)) {}
 
 Duration Budget::delay(const Needs& needs) const {
   return needs.rough ? std::max(delay_, promise::kRoughPathDelay) : delay_;
@@ -36,16 +49,19 @@ Duration Budget::spacing(const Needs& needs) const {
 
 double Budget::fastest(const Needs& needs, int batch) const {
   const Frame in_whole_messages = most_frames_ - most_frames_ % batch;
-  const double drift = in_whole_messages / (frame_rate_ * to_seconds(spacing(needs))) - 1;
-  return std::min(drift, steering_limit_);
+  const Duration time = spacing(needs);
+  return std::min({drift_of(in_whole_messages, time, frame_rate_),
+                   drift_at_normal_speed(promise::most_frames_in_window, time), steering_limit_});
 }
 
 double Budget::slowest(const Needs& needs) const {
-  return std::min(slow_allowance(needs), steering_limit_);
+  return std::min({slow_allowance(needs),
+                   -drift_at_normal_speed(fewest_frames_in_window, kRateWindow - delay(needs)),
+                   steering_limit_});
 }
 
 double Budget::slow_allowance(const Needs& needs) const {
-  return 1 - fewest_frames_ / (frame_rate_ * to_seconds(kRateWindow - delay(needs)));
+  return -drift_of(fewest_frames_, kRateWindow - delay(needs), frame_rate_);
 }
 
 double Budget::least_drift(const Needs& needs, Duration lead) const {

@@ -43,8 +43,7 @@ class Budget {
   double fastest(const Needs& needs, int batch) const;
   // The lowest drift with single frames, as a positive number.
   double slowest(const Needs& needs) const;
-  // What the slow side has to share between slowing and sending ahead. The steering limit may keep
-  // `slowest` below it.
+  // What the slow side has to share between slowing and sending ahead. `slowest` may be less.
   double slow_allowance(const Needs& needs) const;
   // The largest messages whose last frame leaves at most `lead` early, and the drift nearest to the
   // heading that keeps the slow side's margin with them. For the longest, that is above nominal.
