@@ -9,4 +9,4 @@ An independent tester (a model) found it. With three zones of one edge, `edge.ca
 
 **Fix.** A node counts for no more than its capacity.
 
-**Test.** `ThreeZones.AnEdgeHasNoMoreRoomThanItsCapacity`.
+**Test.** `ThreeZones.AnEdgeHasNoMoreRoomThanItsCapacity`, and the tester's steps in `web/test/browser/dashboard-faults.test.ts`.

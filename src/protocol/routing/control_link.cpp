@@ -95,10 +95,15 @@ std::optional<GroupLoad> decode_group(const Group& message) {
   if (!crowds || !classes || message.rush_phase() >= frames || !is_offered_speed(message.speed())) {
     return std::nullopt;
   }
-  return GroupLoad{key_of(message).group(), frames,
-                   message.streams(),       std::move(*crowds),
-                   std::move(*classes),     {message.rush_phase(), message.rush_viewers()},
-                   message.receiving(),     message.zone()};
+  return GroupLoad{key_of(message).group(),
+                   frames,
+                   message.streams(),
+                   std::move(*crowds),
+                   std::move(*classes),
+                   {message.rush_phase(), message.rush_viewers()},
+                   message.receiving(),
+                   message.zone(),
+                   {message.arriving_streams(), message.arriving_viewers()}};
 }
 
 }  // namespace
@@ -220,6 +225,8 @@ Report encode(const LoadReport& report) {
   }
   message.set_streams(report.streams);
   message.set_receiving(report.receiving);
+  message.set_arriving_streams(report.arrivals.streams);
+  message.set_arriving_viewers(report.arrivals.receiving);
   for (const IndicatorField& field : kIndicatorFields) {
     message.add_indicators(report.load.indicators.*field.member);
   }
@@ -231,6 +238,8 @@ Report encode(const LoadReport& report) {
     group.set_frames(load.frames);
     group.set_streams(load.streams);
     group.set_receiving(load.receiving);
+    group.set_arriving_streams(load.arrivals.streams);
+    group.set_arriving_viewers(load.arrivals.receiving);
     group.set_rush_phase(load.rush.phase);
     group.set_rush_viewers(load.rush.viewers);
     write(load.crowds, *group.mutable_phase_steps(), *group.mutable_viewers());
@@ -247,7 +256,8 @@ std::optional<LoadReport> decode(const Report& message) {
                              .room = message.room(),
                              .tightest = static_cast<wire::Shortage>(message.tightest())},
                     .streams = message.streams(),
-                    .receiving = message.receiving()};
+                    .receiving = message.receiving(),
+                    .arrivals = {message.arriving_streams(), message.arriving_viewers()}};
   if (!std::isfinite(message.booked())) return std::nullopt;
   report.load.booked = message.booked();
   Resources& resources = report.load.resources;

@@ -29,8 +29,9 @@ struct StreamSample {
   double drift = 0;
   std::uint32_t viewers = 0;
   Duration age = Duration::max();
-  bool running = true;  // False while it waits for a stream server.
-  ZoneName zone;        // Of the route that its viewers follow.
+  bool running = true;    // False while it waits for a stream server.
+  ZoneName zone;          // Of the route that its viewers follow.
+  bool arriving = false;  // See Arrivals.
 
   RouteKey route_key() const { return {group, zone}; }
 };

@@ -59,9 +59,15 @@ LoadReport summarise_load(Duration clock, const NodeLoad& load,
   LoadReport report{.load = load};
   std::uint32_t viewers = 0;
   const auto count = [](const StreamSample& stream, auto& figures) {
-    if (!stream.running) return;
-    ++figures.streams;
-    figures.receiving += stream.viewers;
+    const auto add_to = [&](auto& sum) {
+      ++sum.streams;
+      sum.receiving += stream.viewers;
+    };
+    if (stream.arriving) {
+      add_to(figures.arrivals);
+    } else if (stream.running) {
+      add_to(figures);
+    }
   };
   // Most groups are far too small to report, which a rough count shows without a tally for each.
   std::array<std::uint32_t, 1024> at_most{};

@@ -17,6 +17,13 @@ struct Crowd {
   std::uint32_t viewers = 0;
 };
 
+// Streams that were handed over so lately that the old edge's last report may count them too. They
+// and their viewers are left out of a report's other `streams` and `receiving`.
+struct Arrivals {
+  std::uint32_t streams = 0;
+  std::uint32_t receiving = 0;
+};
+
 struct GroupLoad {
   GroupKey group;
   Frame frames = 0;
@@ -26,6 +33,7 @@ struct GroupLoad {
   Crowd rush;                   // The most who have asked for one place in the last second.
   std::uint32_t receiving = 0;  // On `streams`, which leaves out those that wait for a slot.
   ZoneName zone;                // Of the route that they follow.
+  Arrivals arrivals;
 };
 
 // An edge's own view of the promises: totals since it started. Only clients can judge the promises.
@@ -100,6 +108,7 @@ struct LoadReport {
   std::uint32_t streams = 0;      // An edge's running streams,
   std::uint32_t receiving = 0;    // the viewers on them,
   std::vector<GroupLoad> groups;  // and its busiest groups.
+  Arrivals arrivals;
 };
 
 // The most viewers that are within kNearby of each other.

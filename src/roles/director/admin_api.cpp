@@ -56,22 +56,9 @@ json describe_moment(const Monitor::Moment& moment) {
   return object;
 }
 
-json describe_busiest_groups(const Leader& leader, Time now) {
-  struct Totals {
-    std::uint64_t receiving = 0;
-    std::uint64_t streams = 0;
-    std::uint64_t edges = 0;
-  };
-  std::map<GroupKey, Totals> totals;
-  for (const LoadReport* report : leader.current_reports(now)) {
-    for (const GroupLoad& load : report->groups) {
-      Totals& sum = totals[load.group];
-      sum.receiving += load.receiving;
-      sum.streams += load.streams;
-      ++sum.edges;
-    }
-  }
-  std::vector<std::pair<GroupKey, Totals>> ranked(totals.begin(), totals.end());
+json describe_busiest_groups(const Monitor& monitor) {
+  std::vector<std::pair<GroupKey, Monitor::Group>> ranked(monitor.groups().begin(),
+                                                          monitor.groups().end());
   std::ranges::stable_sort(ranked, std::greater{},
                            [](auto& entry) { return entry.second.receiving; });
   ranked.resize(std::min(ranked.size(), kListedGroups));
@@ -124,7 +111,7 @@ json describe_cluster(const Director& director, Leader& leader, Time now) {
           {"map_version", leader.router().map().version},
           {"totals", describe_moment(moments.empty() ? Monitor::Moment{.clock = leader.clock(now)}
                                                      : moments.back())},
-          {"lectures", describe_busiest_groups(leader, now)},
+          {"lectures", describe_busiest_groups(leader.monitor())},
           {"zones", describe_zones(director.outlooks(now))},
           {"nodes", std::move(nodes)}};
 }

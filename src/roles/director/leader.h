@@ -31,8 +31,6 @@ class Leader : public LinkHandler {
   bool has_taken_over() const { return taken_over_; }
   Duration clock(Time now) const { return now.time_since_epoch() + clock_offset_; }
   const Router& router() const { return router_; }
-  // Those that can be added up without counting a viewer twice.
-  std::vector<const LoadReport*> current_reports(Time now) const;
   Roster& roster() { return roster_; }
   Monitor& monitor() { return monitor_; }
   const Health& health() const { return health_; }
@@ -59,6 +57,8 @@ class Leader : public LinkHandler {
     bool gets_map() const { return role == NodeRole::kEdge || role == NodeRole::kDirector; }
   };
 
+  // Those that can be added up without counting a failed edge's viewers twice.
+  std::vector<const LoadReport*> current_reports(Time now) const;
   bool take(Time now, LinkId link, Peer& peer, const control::ToDirector& message);
   bool take_hello(Time now, LinkId link, Peer& peer, const control::Hello& hello);
   bool take_report(Time now, const Peer& peer, const control::Report& message);

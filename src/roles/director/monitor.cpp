@@ -26,6 +26,31 @@ constexpr std::array<Advice, 5> kAdvice{{
      "Check its load and its distance from the edges."},
 }};
 
+// A sum over reports that were made at different times, so an arrival may be in two of them.
+struct Sum {
+  std::uint64_t settled = 0;
+  std::uint64_t arriving = 0;
+
+  // A handover changes no total, so the last one stands for as long as the reports allow it.
+  std::uint64_t nearest_to(std::uint64_t last) const {
+    return std::clamp(last, settled, settled + arriving);
+  }
+};
+
+struct Flow {
+  Sum receiving;
+  Sum streams;
+  std::uint64_t edges = 0;
+
+  void add(const auto& figures) {
+    receiving.settled += figures.receiving;
+    receiving.arriving += figures.arrivals.receiving;
+    streams.settled += figures.streams;
+    streams.arriving += figures.arrivals.streams;
+    ++edges;
+  }
+};
+
 }  // namespace
 
 void Monitor::count(const NodeName& edge, const Indicators& totals) {
@@ -42,13 +67,29 @@ void Monitor::count(const NodeName& edge, const Indicators& totals) {
 
 void Monitor::record_moment(Duration clock, const std::vector<const LoadReport*>& reports,
                             std::size_t unheard_edges) {
-  Moment moment{.clock = clock, .unheard_edges = unheard_edges, .indicators = counted_};
+  Sum viewers;
+  Flow all;
+  std::map<GroupKey, Flow> flows;
   for (const LoadReport* report : reports) {
-    moment.viewers += report->load.used;
-    moment.receiving += report->receiving;
-    moment.streams += report->streams;
+    const std::uint32_t arriving = std::min(report->arrivals.receiving, report->load.used);
+    viewers.settled += report->load.used - arriving;
+    viewers.arriving += arriving;
+    all.add(*report);
+    for (const GroupLoad& load : report->groups) flows[load.group].add(load);
   }
-  moments_.push_back(moment);
+  auto last_groups = std::exchange(groups_, {});
+  for (const auto& [key, flow] : flows) {
+    const Group& last = last_groups[key];
+    groups_[key] = {flow.receiving.nearest_to(last.receiving),
+                    flow.streams.nearest_to(last.streams), flow.edges};
+  }
+  const Moment last = moments_.empty() ? Moment{} : moments_.back();
+  moments_.push_back({.clock = clock,
+                      .viewers = viewers.nearest_to(last.viewers),
+                      .receiving = all.receiving.nearest_to(last.receiving),
+                      .streams = all.streams.nearest_to(last.streams),
+                      .unheard_edges = unheard_edges,
+                      .indicators = counted_});
   if (moments_.size() > kMoments) moments_.pop_front();
   std::erase_if(watched_, [&](const auto& entry) { return clock - entry.second > kWatchTime; });
   std::erase_if(sightings_, [&](const auto& entry) {

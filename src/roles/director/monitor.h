@@ -20,6 +20,11 @@ class Monitor {
     std::size_t unheard_edges = 0;
     Indicators indicators;  // Counted since this director took over.
   };
+  struct Group {
+    std::uint64_t receiving = 0;
+    std::uint64_t streams = 0;
+    std::uint64_t edges = 0;
+  };
   struct Sighting {
     Duration clock{};
     std::vector<StreamSample> streams;
@@ -30,6 +35,8 @@ class Monitor {
   void record_moment(Duration clock, const std::vector<const LoadReport*>& reports,
                      std::size_t unheard_edges);
   const std::deque<Moment>& moments() const { return moments_; }
+  // The edges' busiest groups, at the last moment.
+  const std::map<GroupKey, Group>& groups() const { return groups_; }
   // A sentence for each thing that has run out in the last minute.
   std::vector<std::string> shortages() const;
 
@@ -44,6 +51,7 @@ class Monitor {
   std::map<NodeName, Indicators> last_totals_;
   Indicators counted_;
   std::deque<Moment> moments_;
+  std::map<GroupKey, Group> groups_;
   std::map<LectureId, Duration> watched_;  // When each was last asked for.
   std::map<NodeName, Sighting> sightings_;
 };

@@ -57,12 +57,12 @@ std::vector<StreamSample> Edge::sample_streams(Time now) const {
   for (const auto& [id, stream] : connections_->table().streams()) {
     const double position = stream.running() ? stream.schedule().position(now) : stream.next();
     // The director goes by the old edge's report of a moved stream for up to three beats more.
-    const bool moving =
+    const bool arriving =
         stream.start_time > stream.created && now < stream.start_time + 3 * control::kBeatInterval;
     samples.push_back({stream.group().routed(), stream.lecture().frames, id,
                        std::max(position, 0.0), stream.schedule().drift,
                        static_cast<std::uint32_t>(stream.audience_size()), now - stream.created,
-                       stream.running() && !moving, route_key(stream, directory_).zone});
+                       stream.running(), route_key(stream, directory_).zone, arriving});
   }
   return samples;
 }

@@ -81,6 +81,35 @@ TEST_F(ClusterHealth, ViewersWhoAskedTwoFrozenEdgesAreNotCountedTwiceWhenBothWak
   EXPECT_EQ(history.back().at("viewers"), 70);
 }
 
+TEST_F(ClusterHealth, AHandoverChangesNoFigure) {
+  const auto seat = [&](const char* edge, std::uint32_t viewers, bool arriving) {
+    plane.node(edge).used = viewers;
+    plane.node(edge).streams.assign(
+        viewers / 10,
+        {.group = {7, 100}, .lecture_frames = 9000, .viewers = 10, .arriving = arriving});
+  };
+  const auto expect_for_a_while = [&](std::uint32_t viewers) {
+    for (int second = 0; second < 3; ++second) {
+      plane.world.run_for(1s);
+      const nlohmann::json status = plane.get("status");
+      EXPECT_EQ(status.at("totals").at("viewers"), viewers);
+      for (const auto& figures : {status.at("totals"), status.at("lectures").at(0)}) {
+        EXPECT_EQ(figures.at("receiving"), viewers);
+        EXPECT_EQ(figures.at("streams"), viewers / 10);
+      }
+    }
+  };
+  seat("e0", 70, false);
+  plane.world.run_for(5s);
+  seat("e1", 70, true);
+  expect_for_a_while(70);
+  seat("e0", 0, false);
+  expect_for_a_while(70);
+  seat("e1", 20, true);
+  plane.world.run_for(2s);
+  expect_for_a_while(20);
+}
+
 TEST_F(ClusterHealth, WhatRanOutIsTroubleForAMinute) {
   plane.node("e0").indicators.refused_slots = 3;
   plane.node("e1").indicators.refused_slots = 4;

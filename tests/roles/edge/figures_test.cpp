@@ -38,7 +38,7 @@ TEST_F(Figures, VictimsWhoWaitForASlotAreOnNoStreamAndWereInterruptedOnce) {
   EXPECT_GT(edge->stats().detached, 2 * victims);
 }
 
-TEST_F(Figures, AViewerWhoIsHandedOverCountsOnceTheOldEdgesReportHasLapsed) {
+TEST_F(Figures, AViewerWhoIsHandedOverIsAnArrivalUntilTheOldEdgesReportHasLapsed) {
   start();
   const Client& client = connect({.lecture = 7,
                                   .frame = 500,
@@ -46,14 +46,15 @@ TEST_F(Figures, AViewerWhoIsHandedOverCountsOnceTheOldEdgesReportHasLapsed) {
                                   .viewing = 5,
                                   .stream = 9,
                                   .due_in = 1s});
-  const auto receiving_after = [&](Duration wait) {
+  const auto receiving_and_arriving_after = [&](Duration wait) {
     world.run_for(wait);
-    return summarise_load({}, edge->report(0), edge->sample_streams(edge_host.now())).receiving;
+    const auto report = summarise_load({}, edge->report(0), edge->sample_streams(edge_host.now()));
+    return std::pair{report.receiving, report.arrivals.receiving};
   };
-  EXPECT_EQ(receiving_after(500ms), 0U);
+  EXPECT_EQ(receiving_and_arriving_after(500ms), std::pair(0U, 1U));
   EXPECT_EQ(client.told<wire::Admitted>().size(), 1U);
-  EXPECT_EQ(receiving_after(1500ms), 0U);
-  EXPECT_EQ(receiving_after(1s), 1U);
+  EXPECT_EQ(receiving_and_arriving_after(1500ms), std::pair(0U, 1U));
+  EXPECT_EQ(receiving_and_arriving_after(1s), std::pair(1U, 0U));
 }
 
 TEST_F(Figures, ALectureThatDoesNotExistIsNoRefusalOfTheClusters) {

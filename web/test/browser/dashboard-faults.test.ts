@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { join } from "node:path";
-import { after, afterEach, before, beforeEach, test } from "node:test";
+import { after, afterEach, before, beforeEach, test, type TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import type { Moment, Status } from "../../dashboard/api.js";
 import { CONVOY, Cluster } from "./cluster.js";
@@ -21,10 +21,7 @@ before(async () => {
 beforeEach(async () => {
   page = await browser.newPage();
   page.setDefaultTimeout(60_000);
-  await page.goto(new URL(cluster.dashboard).origin);
-  await page.getByLabel("Admin token").fill(await cluster.convoy("token", "--monitor", "viewer"));
-  await page.getByRole("button", { name: "Sign in" }).click();
-  await page.locator("main").waitFor();
+  await signIn(cluster);
 });
 
 afterEach(async () => {
@@ -37,22 +34,33 @@ after(async () => {
   await cluster?.stop();
 });
 
+async function signIn(to: Cluster): Promise<void> {
+  await page.goto(new URL(to.dashboard).origin);
+  await page.getByLabel("Admin token").fill(await to.convoy("token", "--monitor", "viewer"));
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await page.locator("main").waitFor();
+}
+
 async function nextStatus(): Promise<Status> {
   return (await (await page.waitForResponse("**/v1/admin/status")).json()) as Status;
+}
+
+async function seatViewers(t: TestContext, { folder }: Cluster): Promise<void> {
+  const config = join(folder, "convoy.toml");
+  const load = spawn(CONVOY, ["load", "--config", config, "--trace", "-", "--until", "180"], {
+    stdio: ["pipe", "ignore", "ignore"],
+  });
+  t.after(() => load.kill("SIGKILL"));
+  const rows = Array.from({ length: VIEWERS }, (_, n) => `${n / 100},s${n},play,${n % 6},0\n`);
+  load.stdin.end(`time,student,action,lecture,value\n${rows.join("")}`);
+  while ((await nextStatus()).totals.viewers < VIEWERS * 0.9);
 }
 
 test(
   "a silence of the edges stays unknown, and counts nobody twice",
   { timeout: 180_000 },
   async (t) => {
-    const config = join(cluster.folder, "convoy.toml");
-    const load = spawn(CONVOY, ["load", "--config", config, "--trace", "-", "--until", "180"], {
-      stdio: ["pipe", "ignore", "ignore"],
-    });
-    t.after(() => load.kill("SIGKILL"));
-    const rows = Array.from({ length: VIEWERS }, (_, n) => `${n / 100},s${n},play,${n % 6},0\n`);
-    load.stdin.end(`time,student,action,lecture,value\n${rows.join("")}`);
-    while ((await nextStatus()).totals.viewers < VIEWERS * 0.9);
+    await seatViewers(t, cluster);
     const edges = ["edge-1", "edge-2"];
     for (const edge of edges) await cluster.kill(edge, "SIGSTOP");
     const frozen = (await nextStatus()).totals.time;
@@ -90,6 +98,22 @@ test("a zone with no node up is down, although the others carry on", async () =>
   await page.route("**/v1/admin/status", (route) => route.fulfill({ json }));
   await page.getByText("0 of its 4 nodes are up").waitFor();
   assert.deepEqual(await page.locator("#zones .check").allInnerTexts(), ["down"]);
+});
+
+test("the room that a lost zone leaves is at most the other edges' capacity", async (t) => {
+  const zoned = await Cluster.startEdited(
+    (settings) =>
+      settings
+        .replace("[edge]", "$&\ncapacity = 60")
+        .replaceAll(/^\[nodes\.\w+-(\d)\]$/gm, (table, n) => `${table}\nzone = "z${n % 3}"`),
+    3,
+  );
+  t.after(() => zoned.stop());
+  await signIn(zoned);
+  await seatViewers(t, zoned);
+  for (const zone of ["z0", "z1", "z2"]) {
+    await page.locator("#zones li", { hasText: new RegExp(`${zone}.* needed, 120 left`) }).waitFor();
+  }
 });
 
 test("without its director the page dates its figures, and leads to another", async () => {
