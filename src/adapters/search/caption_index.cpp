@@ -27,11 +27,11 @@ constexpr std::size_t kTurnBytes = 1 << 20;
 
 std::int64_t first_row(std::int64_t lecture) { return lecture << (kTrackBits + kStretchBits); }
 
-// A file never changes, so the names tell whether the captions have.
-std::string caption_files(const Lecture& lecture) {
-  std::string names;
-  for (const media::CaptionTrack& track : lecture.captions) names += track.file + '/';
-  return names;
+// What a lecture's rows are made from. A file never changes, so its name stands for it.
+std::string sources_of(const Lecture& lecture) {
+  std::string sources = std::to_string(lecture.recording.frames);
+  for (const media::CaptionTrack& track : lecture.captions) sources += '/' + track.file;
+  return sources;
 }
 
 // Of two languages' tags. The same is better than one of another region.
@@ -94,9 +94,9 @@ Lectures CaptionIndex::indexed(const Lectures& lectures, std::size_t& unread) {
   Lectures known;
   for (const auto& lecture : lectures) {
     if (lecture->captions.empty()) continue;
-    const std::string files = caption_files(*lecture);
+    const std::string sources = sources_of(*lecture);
     Entry& entry = entries_[lecture->id];
-    if (entry.files != files) entry = {files, {lecture}};
+    if (entry.sources != sources) entry = {sources, {lecture}};
     if (!entry.progress.lecture) {
       known.push_back(lecture);
       continue;

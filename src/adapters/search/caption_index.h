@@ -60,7 +60,7 @@ class CaptionIndex {
     std::optional<Row> next;                        // Nothing until its earlier rows are deleted.
   };
   struct Entry {
-    std::string files;
+    std::string sources;
     Progress progress;
     int turns = 0;
     std::chrono::steady_clock::time_point retry_at;

@@ -17,8 +17,10 @@ namespace {
 
 constexpr std::size_t kMostKnown = 200'000;
 constexpr std::size_t kLongestKnownBytes = 64;
+// Before each character of a script without spaces. The index takes it for a word's end.
+constexpr char kUnspacedMark = '-';
 
-bool stands_alone(UChar32 letter) {
+bool is_unspaced(UChar32 letter) {
   const auto breaks = u_getIntPropertyValue(letter, UCHAR_LINE_BREAK);
   return breaks == U_LB_IDEOGRAPHIC || breaks == U_LB_CONDITIONAL_JAPANESE_STARTER ||
          breaks == U_LB_COMPLEX_CONTEXT;
@@ -28,18 +30,18 @@ bool stands_alone(UChar32 letter) {
 std::string terms_in(std::string_view word) {
   const auto form = icu::UnicodeString::fromUTF8(media::search_form(word));
   icu::UnicodeString terms;
-  bool begun = false;
-  const auto end_term = [&] {
-    if (std::exchange(begun, false)) terms.append(u' ');
-  };
+  enum class Kind : std::uint8_t { kNone, kSpaced, kUnspaced } last = Kind::kNone;
   for (int at = 0; at < form.length(); at = form.moveIndex32(at, 1)) {
     const UChar32 letter = form.char32At(at);
-    const bool of_a_word = (U_GET_GC_MASK(letter) & (U_GC_L_MASK | U_GC_N_MASK | U_GC_M_MASK)) != 0;
-    if (!of_a_word || stands_alone(letter)) end_term();
-    if (of_a_word) terms.append(letter);
-    begun = of_a_word;
-    if (stands_alone(letter)) end_term();
+    Kind kind = Kind::kNone;
+    if ((U_GET_GC_MASK(letter) & (U_GC_L_MASK | U_GC_N_MASK | U_GC_M_MASK)) != 0)
+      kind = is_unspaced(letter) ? Kind::kUnspaced : Kind::kSpaced;
+    if (last != Kind::kNone && kind != last) terms.append(u' ');
+    if (kind == Kind::kUnspaced) terms.append(UChar32{kUnspacedMark});
+    if (kind != Kind::kNone) terms.append(letter);
+    last = kind;
   }
+  if (last != Kind::kNone) terms.append(u' ');
   std::string text;
   return terms.toUTF8String(text);
 }
@@ -76,14 +78,22 @@ std::string Terms::of(std::string_view text) {
 std::string shortened(std::string_view terms) {
   std::string kept;
   for (std::size_t letters = 0; const char byte : terms) {
-    if (begins_letter(byte)) letters = byte == ' ' ? 0 : letters + 1;
+    if (begins_letter(byte)) letters = byte == ' ' || byte == kUnspacedMark ? 0 : letters + 1;
     if (letters <= kLongestTerm) kept += byte;
   }
   return kept;
 }
 
-Sought::Sought(const std::string& term)
-    : prefix_(letters_in(term) >= kShortestPrefix), spaced_(' ' + term + (prefix_ ? "" : " ")) {}
+Sought::Sought(const std::string& term) {
+  const bool unspaced = term.starts_with(kUnspacedMark);
+  const bool prefix = !unspaced && letters_in(term) >= kShortestPrefix;
+  among_terms_ = unspaced ? term : ' ' + term + (prefix ? "" : " ");
+  std::istringstream parts(shortened(term));
+  for (std::string part; std::getline(parts, part, kUnspacedMark);) {
+    if (!part.empty())
+      pattern_ += '"' + part + (prefix && letters_in(part) < kLongestTerm ? "\"* " : "\" ");
+  }
+}
 
 std::vector<Sought> Sought::in(std::string_view query) {
   std::vector<Sought> all;
@@ -92,17 +102,13 @@ std::vector<Sought> Sought::in(std::string_view query) {
   for (std::string term; words >> term;) {
     if (seen.insert(term).second) all.push_back(Sought(term));
   }
-  std::ranges::sort(all, std::greater(), [](const Sought& word) { return word.spaced_.size(); });
+  std::ranges::sort(all, std::greater(),
+                    [](const Sought& word) { return word.among_terms_.size(); });
   return all;
 }
 
 bool Sought::is_in(std::string_view terms) const {
-  return ::memmem(terms.data(), terms.size(), spaced_.data(), spaced_.size()) != nullptr;
-}
-
-std::string Sought::pattern() const {
-  const std::string term = boost::trim_copy_if(shortened(spaced_), boost::is_any_of(" "));
-  return '"' + term + (prefix_ && letters_in(term) < kLongestTerm ? "\"* " : "\" ");
+  return ::memmem(terms.data(), terms.size(), among_terms_.data(), among_terms_.size()) != nullptr;
 }
 
 }  // namespace convoy::search

@@ -12,8 +12,8 @@ inline constexpr std::size_t kShortestPrefix = 4;
 // The index cannot tell apart words that differ only after so many letters.
 inline constexpr std::size_t kLongestTerm = 12;
 
-// Turns text into terms: its words in their `media::search_form`. In a script that
-// is written without spaces, each character is a word. For one thread.
+// Turns text into terms: its words in their `media::search_form`. A run of a script that is
+// written without spaces is one term, of which any part can be sought. For one thread.
 class Terms {
  public:
   // One space stands before and after each. A word with apostrophes also gives its parts.
@@ -35,13 +35,13 @@ class Sought {
 
   bool is_in(std::string_view terms) const;
   // In the query language of SQLite's FTS5. It may match more than is_in() does.
-  std::string pattern() const;
+  const std::string& pattern() const { return pattern_; }
 
  private:
   explicit Sought(const std::string& term);
 
-  bool prefix_;
-  std::string spaced_;  // As it stands among terms.
+  std::string among_terms_;
+  std::string pattern_;
 };
 
 }  // namespace convoy::search

@@ -109,6 +109,25 @@ TEST_F(CaptionIndexTest, ForgetsCaptionsThatWereReplacedAndNamesTheLanguage) {
   EXPECT_EQ(search("hola", {edited}).lectures.at(0).moments.at(0).language, "es");
 }
 
+TEST_F(CaptionIndexTest, FollowsARecordingOfAnotherLength) {
+  const auto whole = lecture(1, {"welcome", "to the", "exam"});
+  const auto shorter = std::make_shared<media::Lecture>(*whole);
+  shorter->recording.frames = 2 * kFramesPerSecond;
+  EXPECT_THAT(seconds("exam", {shorter}), IsEmpty());
+  EXPECT_THAT(seconds("exam", {whole}), ElementsAre(2));
+  EXPECT_THAT(seconds("exam", {shorter}), IsEmpty());
+}
+
+TEST_F(CaptionIndexTest, TheCharactersOfAWordWithoutSpacesMustBeInARow) {
+  const Lectures all{
+      lecture(1, {"人数不多", "我们学习", "人数。学生", "学数", "现在讲DNA数学",
+                  "ถ้ามีคำถามสามารถยกมือ การบ้าน", "นี่คือสมการแรก", "一二三四五六七八九十百千万亿兆"})};
+  for (const auto& [words, second] : std::map<std::string, Frame>{
+           {"数学", 4}, {"dna数学", 4}, {"数学 现在", 4}, {"习", 1}, {"สมการ", 6}, {"亿兆", 7}}) {
+    EXPECT_THAT(seconds(words, all), ElementsAre(second)) << words;
+  }
+}
+
 TEST_F(CaptionIndexTest, CountsCaptionsThatCannotBeReadAndSearchesTheRest) {
   const auto damaged = lecture(1, {"hello"});
   damaged->captions[0].file = "missing";
