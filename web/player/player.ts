@@ -1,12 +1,14 @@
 // The <convoy-player> element. docs/player.md describes its attributes, properties and events.
 
-import { Api, type Credentials, delay, HttpError } from "./api.js";
+import { Api, captionLanguage, type Credentials, delay, HttpError } from "./api.js";
+import { studentOf } from "./claims.js";
 import { isAdmitted, onlyHlsGetsThrough, onlyHttpGetsThrough } from "./copies.js";
 import { Departures } from "./core/departures.js";
 import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
 import { FRAMES_PER_SECOND, isFinal, renditionOf, SPEEDS } from "./core/protocol.js";
 import type { Viewing } from "./core/viewing.js";
+import { HlsLibrary } from "./media/hls-library.js";
 import { PlainPlayer } from "./media/plain-player.js";
 import { canDecode, Presentation } from "./media/presentation.js";
 import { Speakers } from "./media/speakers.js";
@@ -48,6 +50,7 @@ const departures = new Departures();
 const sockets = new PageSockets(openChannel("convoy.used"));
 window.addEventListener("pagehide", () => sockets.onLeft());
 const speakers = new Speakers(new URL(import.meta.url));
+const hlsLibrary = new HlsLibrary(new URL("hls.js", import.meta.url));
 
 export interface Diagnostics {
   edge?: string;
@@ -84,7 +87,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   );
   private readonly device = new Device(this.controls);
   private readonly picture = new Visibility(this.controls.part("picture"));
-  private readonly startMoment = new StartMoment();
+  private readonly startMoment = new StartMoment(() => studentOf(this.token));
   /** The load has ended in a refusal, which another token may not meet. */
   private loadRefused = false;
   /** Ends when the lecture changes or the element leaves the page. */
@@ -458,21 +461,24 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const { muted, volume } = preferences;
     const video = Object.assign(this.controls.part<HTMLVideoElement>("plain"), { muted, volume });
     const focused = this.matches(":focus-within");
-    const placeUnknown = messageForRefusal("no_quorum", true);
+    let trouble: string | undefined;
     this.plain = new PlainPlayer(video, this.api!, lecture, {
       frame: knownPlace,
       playing: !this.paused,
-      library: new URL("hls.js", import.meta.url),
+      captions: preferences.captions ? captionLanguage(lecture, preferences.language) : undefined,
+      library: hlsLibrary,
       signal: this.lifetime!.signal,
       onEvent: (type) =>
         type === "playing" ? this.onMoving() : void this.dispatchEvent(new Event(type)),
       onLinked: () => {
-        if (notice.isShowing(WORDS.stalled) || notice.isShowing(placeUnknown))
-          notice.show(WORDS.plain, { until: "read" });
+        if (trouble && notice.isShowing(trouble)) notice.show(WORDS.plain, { until: "read" });
         this.controls.render();
       },
-      onTrouble: (message) => notice.show(message, { until: "playing" }),
-      onPlaceUnknown: () => notice.show(placeUnknown, { action: this.fromTheBeginning }),
+      onTrouble: (message) => notice.show((trouble = message), { until: "playing" }),
+      onPlaceUnknown: () =>
+        notice.show((trouble = messageForRefusal("no_quorum", true)), {
+          action: this.fromTheBeginning,
+        }),
       onReplaced: () => this.offerNewRecording(),
     });
     this.playWhenReady = false;
@@ -525,11 +531,11 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   private reloadInPlace(plays: boolean): void {
-    if (this.plain) this.controls.keepSettingsOf(this.controls.part("plain"));
+    if (this.plain) this.controls.keepSettingsOf(this.plain);
     // Hidden, it would still keep every click and key from the rest of the page.
     if (this.shadowRoot!.fullscreenElement?.id === "plain") void document.exitFullscreen();
     const place = this.playback?.ownPlace;
-    if (place !== undefined) this.startMoment.set(place, this.getAttribute("lecture"));
+    if (place !== undefined) this.startMoment.keep(place, this.getAttribute("lecture"));
     this.playWhenReady = plays;
     this.playAskedAt = performance.now();
     this.reload();
@@ -549,6 +555,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     // A page may have many frames, and an edge allows a student 16 connections.
     this.session?.setFrugal(FRAMED && this.picture.scrolledAway && !mirror.away);
     if (this.session?.soundOnly) mirror.close();
+    const neverOpened = sockets.failing && sockets.quickestHandshake === undefined;
+    if (neverOpened && this.session?.lecture.downloads) hlsLibrary.fetchEarly();
     const viewing = this.session?.viewing;
     if (!viewing) return;
     viewing.place.setWatched(this.picture.inWindow && !this.refreshes.heldBack);

@@ -9,10 +9,17 @@ let link: { time: string | null; lecture: string } | undefined;
  */
 export class StartMoment {
   /** With no `lecture` yet, it goes to the next one that is opened. */
-  private wish?: { frame?: number; lecture: string | null };
+  private wish?: { frame?: number; lecture: string | null; student?: string };
+
+  constructor(private readonly student: () => string | undefined) {}
 
   set(frame: number | undefined, lecture: string | null): void {
     this.wish = { frame, lecture };
+  }
+
+  /** A place that the student has come to. Unlike the page's wish, it is not the next student's. */
+  keep(frame: number, lecture: string | null): void {
+    this.wish = { frame, lecture, student: this.student() };
   }
 
   /** Once the lecture has played, it goes on from the student's place if it is loaded again. */
@@ -30,7 +37,10 @@ export class StartMoment {
 
   /** What that lecture would get. */
   frameFor(lecture: string): number | undefined {
-    if (this.wish && (this.wish.lecture ?? lecture) === lecture) return this.wish.frame;
+    if (this.wish && (this.wish.lecture ?? lecture) === lecture) {
+      const { frame, student } = this.wish;
+      return student === undefined || student === this.student() ? frame : undefined;
+    }
     const query = new URLSearchParams(location.search);
     const time = query.get("t");
     const owner = query.get("t_lecture") ?? (link?.time === time ? link.lecture : lecture);

@@ -6,6 +6,7 @@ import { FRAMES_PER_SECOND, NORMAL_SPEED } from "../core/protocol.js";
 import { TOKEN_CHECK_MS } from "../session.js";
 import { messageForFinalError } from "../ui/messages.js";
 import { WORDS } from "../words/words.js";
+import type { HlsLibrary } from "./hls-library.js";
 
 const RETRY_MS = 2000;
 // The copies are being made, or another link will do.
@@ -17,8 +18,9 @@ export interface PlainOptions {
   /** Absent until the store has said where the student left off. */
   frame?: number;
   playing: boolean;
-  /** The address of hls.js. */
-  library: URL;
+  /** The language of the captions that show, if any do. */
+  captions?: string;
+  library: HlsLibrary;
   /** Ends it. */
   signal: AbortSignal;
   onEvent: (type: string) => void;
@@ -34,9 +36,6 @@ export class PlainPlayer {
   private hls?: Hls;
   /** The video cannot be asked or told anything meanwhile, so `options` has its state. */
   private loading = true;
-  private attempts = 0;
-  /** The language that was showing when the last link failed. */
-  private captions?: string;
 
   constructor(
     private readonly video: HTMLVideoElement,
@@ -71,6 +70,11 @@ export class PlainPlayer {
     return this.options.frame === undefined ? undefined : this.position;
   }
 
+  get captions(): string | undefined {
+    if (this.loading) return this.options.captions;
+    return Array.from(this.video.textTracks).find(({ mode }) => mode === "showing")?.language;
+  }
+
   seek(frame: number): void {
     this.options.frame = frame;
     if (!this.loading) this.video.currentTime = this.wantedTime;
@@ -94,7 +98,7 @@ export class PlainPlayer {
     this.loading = false;
     this.video.currentTime = this.wantedTime;
     for (const track of Array.from(this.video.textTracks))
-      if (track.language === this.captions) track.mode = "showing";
+      if (track.language === this.options.captions) track.mode = "showing";
     // If the browser wants a click, it shows its own button.
     if (this.options.playing) this.play().catch(() => undefined);
   }
@@ -124,8 +128,8 @@ export class PlainPlayer {
         const status = error instanceof HttpError ? error.status : 0;
         const final = NO_COPY_NOW.includes(status) ? undefined : messageForFinalError(error);
         options.onTrouble(final ?? WORDS.stalled);
-        // The page may yet bring another token.
-        if (final !== undefined && status !== 401) return;
+        // The page may soon bring another token. A lecture may open again at any time.
+        if (final !== undefined && status !== 401) options.playing = false;
       }
       await delay(backoff.afterFailure(RETRY_MS) - performance.now());
     }
@@ -140,7 +144,7 @@ export class PlainPlayer {
 
   private async playUntilFailure(link: string): Promise<void> {
     const { video, options } = this;
-    const Player = await this.loadLibrary();
+    const Player = await options.library.load();
     options.signal.throwIfAborted();
     await new Promise((failed) => {
       video.onerror = failed;
@@ -153,21 +157,13 @@ export class PlainPlayer {
       this.hls.loadSource(link);
       this.hls.attachMedia(video);
     });
-    const showing = Array.from(video.textTracks).find(({ mode }) => mode === "showing");
     video.defaultPlaybackRate = video.playbackRate;
-    if (!this.loading) this.captions = showing?.language;
-    Object.assign(options, { frame: this.position, playing: !this.paused });
+    Object.assign(options, {
+      frame: this.position,
+      playing: !this.paused,
+      captions: this.captions,
+    });
     this.detach();
-  }
-
-  /** An iPhone has no Media Source, and plays HLS by itself. */
-  private async loadLibrary(): Promise<typeof Hls | undefined> {
-    if (typeof MediaSource === "undefined") return undefined;
-    // A browser never fetches a module again from an address that has failed.
-    const address = `${this.options.library.href}?attempt=${this.attempts++}`;
-    const library = (await import(address)) as typeof import("../hls.js");
-    this.attempts--;
-    return library.default;
   }
 
   private detach(): void {

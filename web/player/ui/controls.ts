@@ -1,4 +1,4 @@
-import { type Api, firstFrame } from "../api.js";
+import { type Api, captionLanguage, firstFrame } from "../api.js";
 import { FRAMES_PER_SECOND, SPEEDS } from "../core/protocol.js";
 import { Mirror } from "../media/mirror.js";
 import type { PlainPlayer } from "../media/plain-player.js";
@@ -184,7 +184,11 @@ export class Controls implements Commands {
   }
 
   /** Takes over what the student has chosen in the browser's own controls. */
-  keepSettingsOf({ muted, volume, playbackRate }: HTMLVideoElement): void {
+  keepSettingsOf({ lecture, captions }: PlainPlayer): void {
+    const { muted, volume, playbackRate } = this.part<HTMLVideoElement>("plain");
+    const preferred = captionLanguage(lecture, this.preferences.language);
+    if (preferred) this.prefer({ captions: captions !== undefined });
+    if (captions && captions !== preferred) this.prefer({ language: captions });
     const off = (speed: number): number => Math.abs(speed - 100 * playbackRate);
     this.prefer({ muted, volume });
     this.setSpeed(SPEEDS.reduce((best, speed) => (off(speed) < off(best) ? speed : best)));

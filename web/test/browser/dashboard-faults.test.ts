@@ -112,7 +112,9 @@ test("the room that a lost zone leaves is at most the other edges' capacity", as
   await signIn(zoned);
   await seatViewers(t, zoned);
   for (const zone of ["z0", "z1", "z2"]) {
-    await page.locator("#zones li", { hasText: new RegExp(`${zone}.* needed, 120 left`) }).waitFor();
+    await page
+      .locator("#zones li", { hasText: new RegExp(`${zone}.* needed, 120 left`) })
+      .waitFor();
   }
 });
 

@@ -183,3 +183,62 @@ test("a new link keeps the captions that were chosen in the browser's controls",
   });
   assert(mode.includes("showing"));
 });
+
+const SHOWING = `Array.from(player.shadowRoot.querySelector("#plain").textTracks)
+  .filter(({ mode }) => mode === "showing").map(({ language }) => language).join()`;
+
+test("captions that are on stay on, until they are turned off in the browser's controls", async (t) => {
+  const viewer = await open(t, "kim", NO_SOCKETS);
+  const { page } = viewer;
+  await page.evaluate("player.controls.prefer({ captions: true })");
+  await page.locator("#start").click();
+  await loadedAt(viewer);
+  assert.equal(await page.evaluate(SHOWING), "en");
+  await page.locator("#plain").evaluate((video: HTMLVideoElement) => {
+    for (const track of Array.from(video.textTracks)) track.mode = "disabled";
+  });
+  await page.evaluate("window.allowed = true");
+  await viewer.watch(1);
+  assert.equal(await page.evaluate("player.controls.preferences.captions"), false);
+});
+
+test("the next student does not get the place at which the last one left HLS", async (t) => {
+  const { page } = await aboutToReturn(t, "lea", []);
+  await page.evaluate("player.pause(); player.currentTime = 40");
+  await until(page, "player.session && (window.first = player.session)");
+  assert.equal(await page.evaluate("player.currentTime"), 40);
+  await page.evaluate(`player.token = "${await cluster.convoy("token", "max")}"`);
+  await until(page, "player.session && player.session !== first");
+  assert.equal(await page.evaluate("player.currentTime"), 0);
+});
+
+test("a lecture that was closed waits for Play once it is open again", async (t) => {
+  const closable = `const ask = fetch;
+  window.fetch = (url, options) =>
+    window.shut ? Promise.resolve(new Response("", { status: 403 })) : ask(url, options)`;
+  const viewer = await open(t, "ned", `${NO_DECODER}; ${closable}`);
+  const { page } = viewer;
+  await loadedAt(viewer);
+  await page.evaluate("player.currentTime = 20; player.play()");
+  await page.evaluate("window.shut = true");
+  await page.locator("#plain").dispatchEvent("error");
+  await page.getByText("have access").waitFor();
+  await page.evaluate("window.shut = false");
+  assert((await loadedAt(viewer)) >= 20);
+  await page.getByText("have access").waitFor({ state: "hidden" });
+  assert(await page.evaluate("player.paused"));
+  await page.evaluate("player.play()");
+  await until(page, "player.currentTime > 23");
+});
+
+test("it needs nothing more from the player's own edge after a WebSocket has failed", async (t) => {
+  const viewer = await open(t, "oda", NO_SOCKETS);
+  const { page } = viewer;
+  await until(
+    page,
+    `performance.getEntriesByType("resource").some(({ name }) => /hls\\.js/.test(name))`,
+  );
+  await page.route(/\.js\b/, (route) => route.abort());
+  await page.locator("#start").click();
+  await until(page, "player.plain && player.currentTime > 1");
+});
