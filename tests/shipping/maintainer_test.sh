@@ -1,31 +1,40 @@
 #!/usr/bin/env bash
-# Runs the package's own scripts over an empty /etc, /var and /run that nothing else sees.
+# Runs the package's own scripts over an empty /etc, /var, /run and /usr/share that nothing else sees.
 set -euo pipefail
 if ((EUID != 0)); then
   echo "The tests of the package's scripts need root, and are NOT RUN." >&2
   [[ -z ${CONVOY_REQUIRE_ALL_TESTS:-} ]]
   exit
 fi
-[[ ${1:-} == apart ]] || exec unshare --mount "$0" apart
 
-for folder in /etc /var /run; do mount -t tmpfs none $folder; done
-printf '%s\n' root:x:0:0::/:/bin/sh convoy:x:101:101::/:/bin/false >/etc/passwd
-printf '%s\n' root:x:0: convoy:x:101: >/etc/group
-mkdir -p /run/bin /var/lib/convoy /etc/convoy
-touch /etc/convoy/convoy.toml
-ln -s /bin/true /run/bin/adduser
-ln -s /bin/true /run/bin/modprobe
-PATH=/run/bin:$PATH
-library=/var/lib/convoy/library
+check() {
+  for folder in /etc /var /run /usr/share; do mount -t tmpfs none $folder; done
+  printf '%s\n' root:x:0:0::/:/bin/sh convoy:x:101:101::/:/bin/false >/etc/passwd
+  printf '%s\n' root:x:0: convoy:x:101: >/etc/group
+  mkdir -p /run/bin /var/lib/convoy /etc/convoy
+  install -D packaging/convoy.toml /usr/share/convoy/convoy.toml
+  ln -s /bin/true /run/bin/adduser
+  ln -s /bin/true /run/bin/modprobe
+  PATH=/run/bin:$PATH
 
-sh packaging/postinst configure ""
-[[ $(stat -c %u:%a $library) == 101:755 ]]
+  sh packaging/postinst configure ""
+  [[ $(stat -c %u:%a /var/lib/convoy/library) == 101:755 ]]
+  [[ $(stat -c %u:%a /var/backups/convoy) == 101:700 ]]
+  [[ $(stat -c %u:%a /etc/convoy/keys) == 101:700 ]]
+  cmp /etc/convoy/convoy.toml packaging/convoy.toml
 
-# The studio's machine may know the user by another number.
-chown 105 $library
-sh packaging/postinst configure 0.5.0
-[[ $(stat -c %u $library) == 105 ]]
-chown root $library
-mount --bind -o ro $library $library
-sh packaging/postinst configure 0.5.0
+  # Each may be mounted from a machine that knows the user by another number.
+  touch /var/backups/convoy/erasures.ledger
+  for shared in /var/lib/convoy/library /var/backups/convoy /etc/convoy/keys; do
+    chown 105 $shared
+    sh packaging/postinst configure 0.5.0
+    [[ $(stat -c %u $shared) == 105 ]]
+    chown -R root $shared
+    mount --bind -o ro $shared $shared
+    sh packaging/postinst configure 0.5.0
+  done
+}
+
+export -f check
+unshare --mount bash -euo pipefail -c check
 echo "The package's scripts work."
