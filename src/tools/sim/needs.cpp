@@ -51,6 +51,7 @@ ClusterNeeds needs_of(const Trace& trace, const Report& report, const Options& o
   ClusterNeeds needs{
       .viewers = viewers,
       .edges = nodes_for(full_edges, options.zones.count),
+      .edge_viewers = static_cast<std::uint32_t>(std::ceil(viewers / std::max(full_edges, 1.0))),
       .stream_servers = nodes_for(full_servers, options.zones.count),
       .shards = load::shards_for(viewers),
       .last_hop_mbit_s = mbit_s(peak.edges),
@@ -59,6 +60,15 @@ ClusterNeeds needs_of(const Trace& trace, const Report& report, const Options& o
   needs.server_link_mbit_s = std::ceil(needs.full_server_mbit_s / kUsableLink);
   add_disks(needs, trace, options);
   return needs;
+}
+
+ClusterNeeds size_cluster(const Trace& trace, const Report& report, Options options,
+                          const Machines& machines) {
+  const ClusterNeeds first = needs_of(trace, report, options, machines);
+  if (first.viewers == 0) return first;
+  options.edges = static_cast<std::uint32_t>(first.edges);
+  options.edge_capacity = options.edge_capacity.value_or(first.edge_viewers);
+  return needs_of(trace, simulate(trace, options), options, machines);
 }
 
 }  // namespace convoy::sim

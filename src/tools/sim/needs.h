@@ -16,6 +16,7 @@ struct Machines {
 struct ClusterNeeds {
   std::size_t viewers = 0;  // At the peak, with those who have paused.
   std::size_t edges = 0;
+  std::uint32_t edge_viewers = 0;  // What one of them can hold.
   std::size_t stream_servers = 0;
   std::size_t shards = 0;
   double last_hop_mbit_s = 0;        // At the peak, from all edges.
@@ -26,7 +27,12 @@ struct ClusterNeeds {
   double positions_gb = 0;        // The most that the trace adds to each replica.
 };
 
+// For the streams that `report` counted.
 ClusterNeeds needs_of(const Trace& trace, const Report& report, const Options& options,
                       const Machines& machines);
+
+// Viewers on different edges share no stream, so this simulates again on the edges that are needed.
+ClusterNeeds size_cluster(const Trace& trace, const Report& report, Options options,
+                          const Machines& machines);
 
 }  // namespace convoy::sim

@@ -43,7 +43,7 @@ int run(Arguments& arguments) {
   auto json = to_json(report, options);
   std::string table = to_table(report, options);
   if (arguments.size) {
-    const sim::ClusterNeeds needs = needs_of(trace, report, options, arguments.machines);
+    const sim::ClusterNeeds needs = size_cluster(trace, report, options, arguments.machines);
     json["size"] = to_json(needs);
     table += to_table(needs, arguments.machines);
   }

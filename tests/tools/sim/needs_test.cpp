@@ -59,6 +59,19 @@ TEST(ClusterNeeds, EdgesKeepAPlaceForThoseWhoPauseButNotForThoseWhoStop) {
   EXPECT_EQ(edges_if_the_first_half(Action::kStop), 12 + 1);
 }
 
+TEST(ClusterNeeds, AClassThatNoEdgeCanHoldTakesAStreamOnEach) {
+  Trace trace;
+  for (std::uint32_t student = 0; student < 1000; ++student) {
+    trace.students.push_back(std::to_string(student));
+    trace.rows.push_back({0s, student, 7, 0, Action::kPlay});
+  }
+  const Options options{.synthetic_frame_bytes = 7500, .to = 20s};
+  const ClusterNeeds needs = size_cluster(trace, simulate(trace, options), options,
+                                          {.edge_mbit_s = 100, .server_slots = 1});
+  // An edge holds 53 of them.
+  EXPECT_GE(needs.stream_servers, 1000 / 53);
+}
+
 TEST(ClusterNeeds, TwoOfThreeZonesCarryEverybody) {
   EXPECT_EQ(needs_of_classes(2, {}, /*zones=*/3).stream_servers, 63);
 }
