@@ -1,16 +1,16 @@
-# With no quorum, a student's own outage still sends them back if it closes their connection
+# With no quorum, a student's own outage sent them back if it closed their connection
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** with no quorum, the victims of a killed edge wait up to 0.6 s longer before they go back
 
-An independent tester (a model) found it, and wrote this account.
+An independent tester (a model) found it. Three of five replicas were dead, and a router reset its students' connections for 2 s. They went back 12 s, which was all that they had watched since their last acknowledged save.
 
-**Trigger.** Three of five replicas are dead. A student's router resets their connections for 2 s.
+**Cause.** The players took a close for a sure failure. `recover` named no edge, so nobody asked whether the old one was sound.
 
-**Result** at adda8ba1: 3 and 4 of 4 such students went back 12 s, which is all that they had watched since their last acknowledged save. Students whose packets were only dropped, for 2 or 24 s, went on. `--control` makes no outage, and nobody goes back.
+**Fix.** `recover` names the edge after a close too. A witness's last word would clear an edge that has just been killed, so only the answer to a question that left after the request counts.
+Until there is one, or the edge has owed it for 750 ms, the successor tries the save again and says nothing.
 
-**Cause, by reading.** `Supply.lose` sets `silent` only for a silence. After a close, `recover` names no edge, so nobody asks whether the old one is sound, and `Recovery::rewind_unsaved` takes the student for a victim.
+**What failed.** At first every loss of a handover's old connection named that edge. When it had said `interrupted`, it was rightly found sound, and the victims of its stream server went on unsaved. Two of 200 seeds showed it. An edge that has spoken is not named.
 
-**Not fixed.** Naming the edge after a close too is not enough. A witness's word of the last 300 ms counts as proof, so an edge that has just been killed would pass for sound, and its victims would go on unsaved. The successor must first wait for a word that is newer than the request. That was not built.
-
-**Test.** "a recovery after a closed connection does not ask whether its edge is sound", under `KnownBug` in `web/test/connections.test.ts`. The tester's script later showed it in none of four runs: in the one that was traced, the player had doubted its edge before the reset came.
+**Tests.** `Blame.AResetOfTheStudentsOwnConnectionsSendsNobodyBack`, and "nor does a close" in `tests/scenarios/places.txt`, which both players run.
+`TheVictimsOfAnEdge.GoBackInTimeThoughItWasSoundAMomentAgo` and `Blame.AnEdgeThatRestartsAtOnceHasStillFailed` hold the other side.

@@ -1,6 +1,6 @@
 # Viewers go back while three returned replicas wait for a fourth
 
-**State:** open
+**State:** fixed, in the checker
 **Cost:** Saving stopped for 14 s, 9 s of them with four of five replicas running. Twelve viewers went back
 
 Seed 1402572 found it at 338fd5d5, in the weather with no quorum.
@@ -18,7 +18,10 @@ Seed 1402572 found it at 338fd5d5, in the weather with no quorum.
 **Cause.** The store really had no quorum, so the edge was right to send them back. The checker found no wrong position.
 It counts the rewind because `able_to_catch_up` expects a replica to catch up while only one other of five is down.
 
-Why the three waited is not traced. If the empty disk makes the wait necessary, the checker is wrong. Otherwise the store is late.
-Whether 295779f7 does the same is not known.
+The wait is necessary. A replica that has restarted may have an old disk, so while no majority serves, `is_enough_to_copy` wants four disks with data. Here there were three:
+an acknowledged save might lie only on the dead disk, the emptied one and an old one.
 
-**Test.** None.
+**Fix.** A logged fault now says whether the disk was lost. While no majority serves, the checker counts such a replica as down. The store is unchanged.
+
+**Tests.** `ReplicasThatReturnBesideAnEmptyAndADeadOne.AreNoQuorum` rebuilds the seed's faults. It showed the same wait and the same convictions, and checks that all five serve once the dead one is back.
+`Resume.AnEmptyDiskCountsAsDownOnlyWhileNoMajorityServes` holds the excuse to that case.

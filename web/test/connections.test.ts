@@ -212,16 +212,6 @@ test("on a link known to be slow, that frame gets its time", async (t) => {
 });
 
 describe("KnownBug", () => {
-  // journal/bugs/own-outage-still-sends-back.md
-  test("a recovery after a closed connection does not ask whether its edge is sound", async (t) => {
-    const page = new Page(t);
-    await page.watch(1000);
-    page.openConnections[0]!.hangUp();
-    await page.run(1000);
-    const { reason, silent } = page.plays.at(-1)!;
-    assert.deepEqual([reason, silent], ["recover", undefined]);
-  });
-
   test("a recording starts late if its edge freezes just after it has admitted", async (t) => {
     const wait = await timeToStart(pageOfARecording(t), 15);
     assert.throws(() => assertOnTime(wait), /the start took/);

@@ -60,14 +60,22 @@ class EdgeDirectory {
   // they are dead, or they go on without this one. Only viewers can find out which, by trying their
   // edges.
   virtual bool severed() const { return false; }
+  // It is severed for no other reason than that it hears nobody: no zone is silent.
+  virtual bool alone() const { return false; }
   // While its last save was failing it reached no quorum, and another edge did, or most zones fell
   // silent. It is known before `stranded` or `severed`.
   virtual bool others_can_save(Time now) const = 0;
   // Another edge reached the store when it last got a word through, however long that took.
   virtual bool others_lately_saved(Time /*now*/) const { return false; }
+  // An edge that has not been cut off itself has just said that it reaches no quorum either.
+  virtual bool outage_confirmed(Time /*now*/) const { return false; }
   // In an outage of the store, what has lately become of the edge that viewers dial there, or of
-  // this one if that is empty. The first call has that edge asked, so a later one knows more.
-  virtual wire::EdgeHealth health_of(Time /*now*/, const Address& /*edge*/) const { return {}; }
+  // this one if that is empty. Only a word from after `since` counts. The first call has that edge
+  // asked, and there is no verdict until it has answered or has had its time.
+  virtual std::optional<wire::EdgeHealth> health_of(Time /*now*/, const Address& /*edge*/,
+                                                    Time /*since*/) const {
+    return wire::EdgeHealth::kUnknown;
+  }
   // Has every edge told. False if that cannot be done just now.
   virtual bool claim(const PassClaim& /*claim*/) const { return false; }
   // Those heard since the last call. None are kept for an edge that has stopped asking.

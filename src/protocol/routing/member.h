@@ -85,10 +85,13 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   bool is_last_resort() const override;
   bool stranded() const override { return stranded_; }
   bool severed() const override { return beyond_.has_value(); }
+  bool alone() const override { return witnesses_.alone() && !witnesses_.most_zones_are_silent(); }
   bool others_can_save(Time now) const override { return witnesses_.others_can_save(now); }
   bool others_lately_saved(Time now) const override { return witnesses_.others_lately_saved(now); }
-  wire::EdgeHealth health_of(Time now, const Address& edge) const override {
-    return witnesses_.health_of(now, edge);
+  bool outage_confirmed(Time now) const override { return witnesses_.outage_confirmed(now); }
+  std::optional<wire::EdgeHealth> health_of(Time now, const Address& edge,
+                                            Time since) const override {
+    return witnesses_.health_of(now, edge, since);
   }
   bool claim(const PassClaim& claim) const override { return joined_ && claims_.add(claim); }
   std::vector<PassClaim> take_claims(Time now) const override { return claims_.take(now); }

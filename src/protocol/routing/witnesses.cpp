@@ -21,6 +21,9 @@ constexpr Duration kFreshReach = kLongestSave * 85 / 100;
 constexpr int kRoundsToAnswer = 3;
 static_assert(kStoreLostAfter + kRoundsToAnswer * kRound < kLongestSave);
 
+// So that the third save of a victim, in a known outage, has its verdict when it fails.
+constexpr Duration kTimeToTestify = 3 * promise::kLongestAnswer - 3 * kRound / 2;
+
 // By then the victims of an edge's trouble have recovered.
 constexpr Duration kSoundAfter = promise::kRecovery + kLongestSave;
 
@@ -45,6 +48,14 @@ bool Witnesses::others_lately_saved(Time now) const {
   });
 }
 
+bool Witnesses::outage_confirmed(Time now) const {
+  return std::ranges::any_of(witnesses_, [now](const auto& entry) {
+    const Witness& witness = entry.second;
+    return witness.sound && !witness.could_save &&
+           witness.answered >= now - kRoundsToAnswer * kRound;
+  });
+}
+
 bool Witnesses::unheard() const {
   return std::min(silent_since_, alone_since_) <= read_until_ - kRoundsToAnswer * kRound;
 }
@@ -58,18 +69,20 @@ bool Witnesses::is_sound(Time now) const {
   return now <= poll_due_ + kRoundsToAnswer * kRound && troubled < now - kSoundAfter;
 }
 
-wire::EdgeHealth Witnesses::health_of(Time now, const Address& edge) const {
+std::optional<wire::EdgeHealth> Witnesses::health_of(Time now, const Address& edge,
+                                                     Time since) const {
   using enum wire::EdgeHealth;
   if (edge.empty() || edge == self_.address) return is_sound(now) ? kSound : kUnknown;
   const auto is_named = [&](const auto& entry) { return entry.second.address == edge; };
   if (std::ranges::none_of(map_.nodes, is_named)) return kFailed;  // The director has given it up.
   doubted_[edge] = now + promise::kRecovery;
+  const Time overdue = network_.read_until(now) - kTimeToTestify;
   for (const auto& [address, witness] : witnesses_) {
     if (witness.for_viewers != edge) continue;
-    if (witness.sound && witness.heard >= now - kRoundsToAnswer * kRound) return kSound;
-    if (witness.owes_since <= network_.read_until(now) - kFreshReach) return kFailed;
+    if (witness.answered >= since) return witness.sound ? kSound : kUnknown;
+    if (witness.owes_since <= overdue) return kFailed;
   }
-  return kUnknown;
+  return since <= overdue - kRound ? std::optional(kUnknown) : std::nullopt;
 }
 
 Time Witnesses::unanswered_since() const {
@@ -174,8 +187,8 @@ void Witnesses::on_message(Time now, LinkId link, Encoding /*encoding*/, std::st
   control::Testimony testimony;
   if (!testimony.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
   witness->owes_since = kNever;
-  // An answer that was held up is from before whatever held it up.
-  witness->sound = testimony.sound() && now <= witness->asked + kRoundsToAnswer * kRound;
+  witness->sound = testimony.sound();
+  witness->answered = witness->asked;
   witness->heard = now;
   witness->could_save = testimony.reached_ago_us() * 1us <= kFreshReach;
   // The answer may have been held up for any time, so its age counts from the question.

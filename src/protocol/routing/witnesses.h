@@ -32,14 +32,16 @@ class Witnesses final : public LinkHandler {
   // As EdgeDirectory has them.
   bool others_can_save(Time now) const;
   bool others_lately_saved(Time now) const;
+  bool outage_confirmed(Time now) const;
   bool severed() const;
   // It is severed, or will be unless somebody answers soon.
   bool unheard() const;
   // Its own zone always counts as heard.
   bool hears(const ZoneName& zone) const;
+  bool most_zones_are_silent() const;
   // It hears no other edge and no director.
   bool alone() const { return alone_since_ != kNever; }
-  wire::EdgeHealth health_of(Time now, const Address& edge) const;
+  std::optional<wire::EdgeHealth> health_of(Time now, const Address& edge, Time since) const;
 
   Time poll(Time now, Time director_heard = kNever);
   // Give it the links that other edges open, too.
@@ -54,7 +56,8 @@ class Witnesses final : public LinkHandler {
     Time asked = Time::min();
     Time owes_since = kNever;
     Time heard = Time::min();
-    bool could_save = false;  // By that answer.
+    Time answered = Time::min();  // When the question to that answer left.
+    bool could_save = false;
     bool sound = false;
   };
 
@@ -66,7 +69,6 @@ class Witnesses final : public LinkHandler {
   void choose(Time now);
   void ask(Time now, const Address& address, Witness& witness);
   void answer(Time now, LinkId link);
-  bool most_zones_are_silent() const;
 
   Network& network_;
   NodeInfo self_;

@@ -222,11 +222,12 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
   if (!viewer.place.held() && directory_.turns_newcomers_away() && !has_no_other)
     return Denial{.cause = Cause::kDraining};
   if (!viewer.place.held() && directory_.severed() && !viewer.referral.came_back()) {
-    // A start at a chosen frame needs no store, so it need not repeat another's vain search.
+    // A start at a chosen frame needs no store. It need not repeat another's vain search, and a
+    // single edge's few are soon handed over.
     const bool spared = viewer.request->origin == Origin::kStart && play.frame &&
-                        std::ranges::any_of(viewers_, [](const auto& other) {
-                          return other.second.referral.came_back() && other.second.place.held();
-                        });
+                        (directory_.alone() || std::ranges::any_of(viewers_, [](const auto& other) {
+                           return other.second.referral.came_back() && other.second.place.held();
+                         }));
     if (!spared) {
       viewer.referral.make();
       return Denial{.cause = Cause::kDraining};

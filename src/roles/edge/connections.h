@@ -48,7 +48,10 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   Viewer* find(LinkId link) override;
   void serve(Time now, Viewer& viewer) override;
   bool hindered(Time now) const override;
-  wire::EdgeHealth health_of(Time now, const Address& edge) const override;
+  std::optional<wire::EdgeHealth> health_of(Time now, const Address& edge,
+                                            Time since) const override {
+    return directory_.health_of(now, edge, since);
+  }
   bool overloaded(Time now) const override { return shedding_.overloaded(now); }
 
   void handle(Time now, Viewer& viewer, const wire::Play& play);

@@ -54,18 +54,12 @@ Time Connections::poll(Time now) {
       {early, table, sender_.pacer().poll(now), plays_.next_look(), recovery_.next_round()});
 }
 
-// After a cut, an edge with witnesses learns from them whether the store is well.
+// After a cut its links to the store are still being mended, and so may its witnesses' be.
 bool Connections::hindered(Time now) const {
   const bool hears_nobody =
       table_.sources().links().last_heard() <= now - kDeafAfter && directory_.others_can_save(now);
   return hears_nobody || shedding_.backlogged(now) ||
-         (now < cut_off_at_ + promise::kLongestSave && !directory_.spare_edge(0));
-}
-
-// A lone edge has no witness to tell it of its own cut.
-wire::EdgeHealth Connections::health_of(Time now, const Address& edge) const {
-  const bool was_cut_off = now < cut_off_at_ + promise::kRecovery;
-  return was_cut_off ? wire::EdgeHealth::kUnknown : directory_.health_of(now, edge);
+         (now < cut_off_at_ + promise::kLongestSave && !directory_.outage_confirmed(now));
 }
 
 // Servers count from the last orders that they had, which are older than the stall.

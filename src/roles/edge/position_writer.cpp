@@ -77,6 +77,14 @@ wire::Ticket PositionWriter::ticket_to_repeat(Time now) {
   return give_ticket(now, in_hand_.epoch, std::nullopt);
 }
 
+void PositionWriter::repeat_in_haste() {
+  in_haste_ = true;
+  if (waiting_) return;
+  waiting_ = in_hand_;
+  waiting_after_ = in_hand_after_;
+  waiting_came_ = in_hand_came_;
+}
+
 wire::Ticket PositionWriter::give_ticket(Time now, std::uint64_t epoch,
                                          std::optional<Frame> first) {
   first_ticket_at_ = std::min(first_ticket_at_, now);

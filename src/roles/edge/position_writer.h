@@ -41,6 +41,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   void hurry();
   // Has the player repeat the save in hand, and gives it nothing that it had not.
   wire::Ticket ticket_to_repeat(Time now);
+  // From within the answer to the save in hand: tries that again as a victim's, or else a newer.
+  void repeat_in_haste();
 
  private:
   PositionStore::Urgency urgency() const;

@@ -82,7 +82,8 @@ void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
   table_.seat(now, viewer, *stream, frame);
   ask(now, viewer.victim, play.save.has_value(), std::nullopt);
   viewer.victim.silent_edge_ = play.silent;
-  if (play.save) directory_.health_of(now, play.silent);  // It is asked while the save runs.
+  viewer.victim.silent_since_ = now;
+  if (play.save) directory_.health_of(now, play.silent, now);  // It is asked while the save runs.
   ++sender_.stats().recovered;
   next_round_ = std::min(next_round_, now + kRound);
 }

@@ -84,9 +84,12 @@ void Saving::on_save_failed(Time now, Viewer& viewer, wire::Unsaved unsaved) {
   if (listener_.overloaded(now)) sender_.tell(now, viewer, wire::Overloaded{});
   if (viewer.writer->failure() != PositionStore::Failure::kNoQuorum || listener_.hindered(now))
     return sender_.tell(now, viewer, viewer.writer->ticket_to_repeat(now));
-  unsaved.edge = listener_.health_of(now, {});
-  if (const Address silent = viewer.victim.silent_edge(); !silent.empty())
-    unsaved.silent = listener_.health_of(now, silent);
+  if (const Address silent = viewer.victim.silent_edge(); !silent.empty()) {
+    const auto health = listener_.health_of(now, silent, viewer.victim.silent_since());
+    if (!health) return viewer.writer->repeat_in_haste();
+    unsaved.silent = *health;
+  }
+  unsaved.edge = listener_.health_of(now, {}, now).value_or(wire::EdgeHealth::kUnknown);
   Recovery::on_save_answered(now, viewer, unsaved);
   sender_.tell(now, viewer, unsaved);
 }

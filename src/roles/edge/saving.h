@@ -21,7 +21,8 @@ class Saving {
     // it has just been cut off.
     virtual bool hindered(Time now) const = 0;
     // As EdgeDirectory has it.
-    virtual wire::EdgeHealth health_of(Time now, const Address& edge) const = 0;
+    virtual std::optional<wire::EdgeHealth> health_of(Time now, const Address& edge,
+                                                      Time since) const = 0;
     // As Shedding has it.
     virtual bool overloaded(Time now) const = 0;
 

@@ -141,8 +141,9 @@ struct Viewer {
     void settle() { step_ = Step::kSettled; }
     // Told to recover on an edge that can save, and not admitted here since.
     bool sent_away() const { return sent_away_; }
-    // The edge whose silence is all that has made the viewer a victim, if any.
+    // The edge whose silence or close is all that has made the viewer a victim, if any.
     Address silent_edge() const { return step_ == Step::kSettled ? Address() : silent_edge_; }
+    Time silent_since() const { return silent_since_; }
     void on_admitted() { sent_away_ = superseded_ = false; }
 
    private:
@@ -157,6 +158,7 @@ struct Viewer {
     Frame stands_at_ = 0;
     std::uint64_t awaited_sequence_ = 0;
     Address silent_edge_;
+    Time silent_since_;  // When the recovery that names it came.
   };
 
   // What the viewer was last told, so that it is not told again.

@@ -22,6 +22,7 @@ struct Fault {
   bool open_ended = false;
   // For a replica: the addresses of its shard, as `store.shards` has them. Empty if it is in none.
   std::vector<Address> shard;
+  bool disk_lost = false;  // The replica came back empty.
 };
 
 inline std::vector<Address> shard_of(const Address& replica,

@@ -32,18 +32,29 @@ std::optional<Duration> latest_failure(std::span<const Fault> faults,
   return latest;
 }
 
-// A replica can catch up only while a majority of its shard runs beside it.
+// A replica can catch up only while a majority of its shard runs beside it. Unless a majority also
+// serves, a disk that came back empty counts for no more than a dead one.
 Duration able_to_catch_up(const Fault& returning, std::span<const Fault> faults) {
   for (Duration time = returning.until;;) {
     std::set<std::string> down;
+    std::set<std::string> not_serving;
+    std::set<std::string> without_data;
     Duration next_return = Duration::max();
     for (const Fault& fault : faults) {
-      if (fault.shard != returning.shard || fault.node == returning.node) continue;
-      if (fault.at - kCatchUp > time || fault.until <= time) continue;
+      if (fault.shard != returning.shard || fault.at - kCatchUp > time) continue;
+      const bool is_down = fault.until > time && fault.node != returning.node;
+      const bool came_back_with_it =
+          fault.until <= time && fault.until > returning.until - kCatchUp;
+      if (!is_down && !came_back_with_it) continue;
+      not_serving.insert(fault.node);
+      if (is_down || fault.disk_lost) without_data.insert(fault.node);
+      if (!is_down) continue;
       down.insert(fault.node);
       next_return = std::min(next_return, fault.until);
     }
-    if (down.empty() || down.size() < returning.shard.size() / 2) return time;
+    const std::size_t minority = returning.shard.size() / 2;
+    const std::size_t missing = (not_serving.size() > minority ? without_data : down).size();
+    if (down.empty() || missing < minority) return time;
     time = next_return;
   }
 }

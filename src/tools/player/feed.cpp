@@ -7,6 +7,8 @@
 namespace convoy::player {
 namespace {
 
+using Sign = Supply::Sign;
+
 constexpr std::string_view kSilent = "silent";
 
 template <typename... Types>
@@ -23,8 +25,6 @@ std::optional<std::uint64_t> answered_save(const wire::EdgeMessage& message) {
 
 }  // namespace
 
-bool Feed::Loss::by_silence() const { return cause == kSilent; }
-
 Feed::Feed(Context& context, Listener& listener, Time now, LectureId lecture)
     : context_(context),
       listener_(listener),
@@ -33,7 +33,7 @@ Feed::Feed(Context& context, Listener& listener, Time now, LectureId lecture)
 
 EdgeLink* Feed::find(LinkId link) const {
   if (is_present(link)) return link_.get();
-  if (splicing() && splice_.old_link()->id() == link) return splice_.old_link();
+  if (is_old(link)) return splice_.old_link();
   return requester_.find(link);
 }
 
@@ -139,11 +139,14 @@ bool Feed::awaits_proof(Time now, const EdgeLink& link, const wire::EdgeMessage&
 
 void Feed::on_close(Time now, LinkId link) {
   if (is_present(link)) return lose_link(now, "closed");
-  if (!splicing() || splice_.old_link()->id() != link) return requester_.on_close(link);
+  is_old(link) ? lose_old_link(now, Sign::kClose) : requester_.on_close(link);
+}
+
+void Feed::lose_old_link(Time now, Sign sign) {
   const Address old_edge = splice_.old_link()->address();
   chooser_.suspect(now, old_edge);
   splice_.end();
-  lose_frames(now, Flow::kStray, {"handover_failed", old_edge});
+  lose_frames(now, Flow::kStray, {"handover_failed", old_edge, sign});
 }
 
 void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
@@ -172,7 +175,7 @@ void Feed::on_control(Time now, LinkId link, const wire::EdgeMessage& message) {
   } else if (const auto* source = std::get_if<wire::Source>(&message)) {
     context_.events.on_served_by(now, find(link)->address(), source->server);
   } else if (is_any_of<wire::Error, wire::Interrupted, wire::Rewound, wire::Detached>(message)) {
-    on_close(now, link);
+    is_old(link) ? lose_old_link(now, Sign::kWord) : requester_.on_close(link);
   }
 }
 
@@ -201,7 +204,8 @@ void Feed::on_stream_news(Time now, const wire::EdgeMessage& message) {
     const bool sound = detached->reason != wire::DetachReason::kEdgeStalled;
     if (!sound) stalled_link_ = link_->id();
     const std::string_view cause = wire::name_of(detached->reason, detached->cause);
-    lose_frames(now, Flow::kStopped, {cause, link_->address(), sound, detached->retry});
+    lose_frames(now, Flow::kStopped,
+                {cause, link_->address(), Sign::kWord, sound, detached->retry});
   } else if (is_any_of<wire::Interrupted, wire::Rewound>(message)) {
     // The stream may go on later than the schedule that an offer was made for.
     requester_.withdraw_handover();
@@ -256,7 +260,7 @@ void Feed::on_frames(Time now, LinkId link, std::string_view message) {
   if (!flowing()) return;
   if (is_present(link)) {
     splicing() ? hold_back(now, std::string(message)) : deliver(now, context_.frames);
-  } else if (splicing() && link == splice_.old_link()->id()) {
+  } else if (is_old(link)) {
     splice_.trim(context_.frames);
     deliver(now, context_.frames);
     if (splicing() && reception_.next() >= splice_.boundary()) finish_handover(now);
@@ -303,7 +307,7 @@ void Feed::lose_link(Time now, std::string_view cause) {
   end_splice(now);
   chooser_.suspect(now, link_->address());
   requester_.on_close(link_->id());
-  const Loss loss{cause, cause == kSilent ? link_->address() : Address()};
+  const Loss loss{cause, link_->address(), cause == kSilent ? Sign::kSilence : Sign::kClose};
   link_.reset();
   lost_place_.on_lost(now, context_.random);
   watch_.on_link_changed();
@@ -316,7 +320,8 @@ void Feed::doubt_edge(Time now) {
   chooser_.suspect(now, link_->address());
   link_->send(now, wire::Beat{});  // An edge that has restarted answers with a reset.
   listener_.on_link_changed(now);
-  lose_frames(now, flowing() ? Flow::kSuspended : flow_, {kSilent, link_->address()});
+  lose_frames(now, flowing() ? Flow::kSuspended : flow_,
+              {kSilent, link_->address(), Sign::kSilence});
 }
 
 void Feed::end_doubt(Time now) {
@@ -371,7 +376,7 @@ void Feed::accept_handover(Time now, Requester::Admission admission,
 }
 
 void Feed::hold_back(Time now, Splice::Early message) {
-  if (!splice_.hold_back(std::move(message))) on_close(now, splice_.old_link()->id());
+  if (!splice_.hold_back(std::move(message))) lose_old_link(now, Sign::kSilence);
 }
 
 std::vector<Splice::Early> Feed::end_splice(Time now) {
@@ -400,7 +405,7 @@ Time Feed::standby_deadline() const {
 void Feed::advance(Time now) {
   // While the old edge still sends, there is nothing to gain by giving up on the new one.
   if (splicing()) {
-    if (splice_.old_link()->overdue_at() <= now) on_close(now, splice_.old_link()->id());
+    if (splice_.old_link()->overdue_at() <= now) lose_old_link(now, Sign::kSilence);
   } else if (link_ && watch_.loss_deadline(*link_) <= now) {
     lose_link(now, kSilent);
   } else if (link_ && doubt_deadline() <= now) {

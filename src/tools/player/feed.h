@@ -6,6 +6,7 @@
 #include "tools/player/reception.h"
 #include "tools/player/requester.h"
 #include "tools/player/splice.h"
+#include "tools/player/supply.h"
 
 namespace convoy::player {
 
@@ -16,11 +17,10 @@ class Feed {
  public:
   struct Loss {
     std::string_view cause;
-    Address edge;         // Empty if it has surely failed.
+    Address edge;
+    Supply::Sign sign;
     bool let_go = false;  // By an edge that is sound.
     Duration retry{};
-
-    bool by_silence() const;
   };
 
   // These may call the feed.
@@ -109,6 +109,7 @@ class Feed {
   EdgeLink* trusted_link() const { return watch_.doubted() ? nullptr : link_.get(); }
   bool is_present(LinkId link) const { return link_ && link_->id() == link; }
   bool splicing() const { return splice_.old_link() != nullptr; }
+  bool is_old(LinkId link) const { return splicing() && splice_.old_link()->id() == link; }
   bool awaits_proof(Time now, const EdgeLink& link, const wire::EdgeMessage& message);
   bool is_owed() const { return flowing() || asked_present_edge() || watch_.expects_answer(); }
   Time doubt_deadline() const;
@@ -128,6 +129,7 @@ class Feed {
   // They have stopped unasked.
   void lose_frames(Time now, Flow next, const Loss& loss);
   void lose_link(Time now, std::string_view cause);
+  void lose_old_link(Time now, Supply::Sign sign);
   void doubt_edge(Time now);
   void end_doubt(Time now);
 

@@ -12,6 +12,9 @@ namespace convoy::player {
 // What a viewing waits for from the cluster. web/player/core/supply.ts has the same states.
 class Supply {
  public:
+  // How the frames stopped. Only an edge's word shows that the trouble is not the viewer's own.
+  enum class Sign : std::uint8_t { kWord, kSilence, kClose };
+
   // The edge may be holding the first frame back.
   bool patient() const { return state_ == kPatient || state_ == kPatientVictim; }
   // No frame has come since a failure.
@@ -23,7 +26,7 @@ class Supply {
   bool victim() const { return interrupted() || lost(); }
   // An edge has said that the latest stall is no failure.
   bool explained() const { return explained_until_.has_value(); }
-  // The edge whose silence is the only sign of a failure, if any.
+  // The edge whose silence or close is the only sign of a failure, if any.
   const Address& silent() const { return silent_; }
 
   void reset() { state_ = kSteady; }
@@ -36,10 +39,15 @@ class Supply {
     silent_.clear();
     state_ = patient() ? kPatientVictim : kInterrupted;
   }
-  // `edge` may yet explain it, and is empty if a failure is certain.
-  void lose(const Address& edge, bool by_silence) {
-    if (edge.empty() || !interrupted()) silent_ = by_silence ? edge : Address();
-    if (edge.empty() || (!interrupted() && edge != witness_)) suspect(edge);
+  // `edge` may yet be cleared. Nothing that was said before a close explains it.
+  void lose(const Address& edge, Sign sign) {
+    if (sign == Sign::kClose) {
+      if (!interrupted() || explained()) silent_ = edge;
+      suspect(silent_);
+    } else if (!interrupted()) {
+      silent_ = sign == Sign::kSilence ? edge : Address();
+      if (edge != witness_) suspect(edge);
+    }
     state_ = kLost;
   }
   // It covers the present stall, and any that begins by `until`. No edge can speak for another.

@@ -452,7 +452,7 @@ bool Viewing::on_revived(Time now) {
 }
 
 void Viewing::on_lost(Time now, const Feed::Loss& loss) {
-  const auto& [cause, edge, let_go, retry] = loss;
+  const auto& [cause, edge, sign, let_go, retry] = loss;
   context_.events.on_feed_lost(now, cause);
   held_until_ = 0;
   if (feed_.reception().owed_first_frame()) {
@@ -472,7 +472,7 @@ void Viewing::on_lost(Time now, const Feed::Loss& loss) {
     context_.events.on_feed_halted(now);
     if (screen_.running()) save(now, screen_.position());
   } else {
-    supply_.lose(edge, loss.by_silence());
+    supply_.lose(edge, sign);
   }
   back_off(now, retry);
 }

@@ -23,8 +23,8 @@ class EdgeThatAsks : public Actor {
   void regain_store() { lost_store_at_ = kNever; }
   bool others_can_save() const { return witnesses.others_can_save(host.now()); }
   Time poll(Time now) override { return witnesses.poll(now, director_heard); }
-  wire::EdgeHealth health_of(const Address& edge) const {
-    return witnesses.health_of(host.now(), edge);
+  std::optional<wire::EdgeHealth> health_of(const Address& edge, Duration asked_ago = 1s) const {
+    return witnesses.health_of(host.now(), edge, host.now() - asked_ago);
   }
 
   Host& host;
@@ -138,6 +138,25 @@ TEST_F(Witnessing, FindsOutWhetherASilentEdgeHasFailed) {
   EXPECT_EQ(edges[0].health_of("2"), kUnknown);
   EXPECT_EQ(edges[1].health_of({}), kUnknown);
   EXPECT_EQ(edges[0].health_of({}), kSound);
+}
+
+TEST_F(Witnessing, HasNoVerdictUntilAnEdgeHasAnsweredSinceOrHasHadItsTime) {
+  using enum wire::EdgeHealth;
+  start(std::string(30, 'a'));
+  stop_store();
+  world.run_for(5s);
+  for (std::size_t index = 10; index < 30; ++index) edges[index].host.freeze();
+  const auto expect = [this](int from, int to, Duration ago,
+                             std::optional<wire::EdgeHealth> health) {
+    for (int edge = from; edge < to; ++edge)
+      EXPECT_EQ(edges[0].health_of(std::to_string(edge), ago), health) << edge;
+  };
+  expect(1, 30, 0s, std::nullopt);
+  world.run_for(300ms);
+  expect(1, 10, 300ms, kSound);
+  expect(10, 30, 300ms, std::nullopt);
+  world.run_for(600ms);
+  expect(10, 30, 900ms, kFailed);
 }
 
 TEST_F(Witnessing, BlamesACutThatHasJustEndedForTheSavesThatFailThen) {

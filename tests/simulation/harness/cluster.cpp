@@ -97,6 +97,12 @@ void Cluster::kill(Node& node) {
   node.stop();
 }
 
+void Cluster::kill_with_its_disk(StoreNode& replica) {
+  kill(replica);
+  replica.disk().contents = {};
+  faults_.back().disk_lost = true;
+}
+
 void Cluster::freeze(Node& node) {
   blame(node, "freeze");
   node.host().freeze();

@@ -45,6 +45,7 @@ class Cluster {
   std::deque<DirectorNode> directors;
 
   void kill(Node& node);
+  void kill_with_its_disk(StoreNode& replica);
   void freeze(Node& node);
   void isolate(Node& node);
   // Holds back what `from` sends to `to`, and counts as a failure of `blamed`.

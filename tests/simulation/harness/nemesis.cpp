@@ -200,8 +200,8 @@ void Nemesis::strike_replica() {
   const bool too_many = std::ssize(lost_disks_) >= cluster_.shape().replicas / 2;
   if (choice > 2 || too_many || (choice == 1 && !lost_disks_.empty())) return strike_node(*replica);
   note(fmt::format("give {} an {} disk", replica->name(), choice == 1 ? "old" : "empty"));
-  cluster_.kill(*replica);
-  replica->disk().contents = choice == 1 ? old_disks_[replica->name()] : SimulatedDisk::Contents{};
+  choice == 1 ? cluster_.kill(*replica) : cluster_.kill_with_its_disk(*replica);
+  if (choice == 1) replica->disk().contents = old_disks_[replica->name()];
   lost_disks_.insert(replica->name());
   repair_later(*replica);
 }

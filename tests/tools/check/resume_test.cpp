@@ -182,6 +182,21 @@ TEST_F(Resume, AReplicaThatIsBackExcusesNothingUnlessItCannotCatchUp) {
   EXPECT_THAT(others_die(0s), IsEmpty());
 }
 
+TEST_F(Resume, AnEmptyDiskCountsAsDownOnlyWhileNoMajorityServes) {
+  play(0);
+  flow(20s);
+  acknowledges = false;
+  flow(12s);
+  const auto late = ::testing::Contains(broke("resume", "not acknowledged in 5 s"));
+  const Fault dead = replica_down('a', "abcde");
+  const Fault restarted = replica_down('b', "abcde", 1s, 2s);
+  Fault third = replica_down('c', "abcde", 1s, 2s);
+  EXPECT_THAT(violations({dead, restarted, third}), late);
+  third.disk_lost = true;
+  EXPECT_THAT(violations({dead, restarted, third}), IsEmpty());
+  EXPECT_THAT(violations({dead, third, replica_down('d', "abcde", 15s)}), late);
+}
+
 TEST_F(Resume, FaultsOfReplicasExcuseNothingOnceALaterSaveIsAcknowledged) {
   const auto both = [](Duration at) {
     std::vector<Fault> faults{replica_down('a', "abc"), replica_down('b', "abc", at)};

@@ -16,6 +16,7 @@ import { Reception } from "./reception.js";
 import { type Refusal, type Refused, Requester } from "./requester.js";
 import type { Routes } from "./routes.js";
 import { Splice, type StreamNews } from "./splice.js";
+import type { Sign } from "./supply.js";
 import { GIVE_UP_MS, HEDGE_MS } from "./timing.js";
 
 export type Notice = Message<
@@ -23,11 +24,10 @@ export type Notice = Message<
 >;
 
 export interface Loss {
-  /** Absent if it has surely failed. */
-  edge?: string;
+  edge: string;
+  sign: Sign;
   /** By an edge that is sound. */
   letGo?: boolean;
-  bySilence?: boolean;
   retry?: number;
 }
 
@@ -193,9 +193,10 @@ export class Feed implements LinkEvents {
     const { link, splice, watch } = this;
     // While the old edge still sends, there is nothing to gain by giving up on the new one.
     if (splice.oldLink) {
-      if (splice.oldLink.silence.exceeds(splice.oldLink.overdueAfter)) this.onClose(splice.oldLink);
+      if (splice.oldLink.silence.exceeds(splice.oldLink.overdueAfter))
+        this.loseOldLink(splice.oldLink, "silence");
     } else if (link && watch.isLost(link)) {
-      this.loseLink({ edge: link.edge, bySilence: true });
+      this.loseLink("silence");
     } else if (link && this.owed && watch.isOverdue(link)) {
       this.doubtEdge(link);
     } else if (link && watch.takeStandbyTurn(link, this.flowing, this.listener.wouldStall)) {
@@ -246,7 +247,7 @@ export class Feed implements LinkEvents {
     if (link === this.link && this.watch.doubted) {
       // It was frozen, and has only woken to say so.
       if (message.type === "detached" || message.type === "interrupted")
-        return this.loseLink({ edge: link.edge, bySilence: true });
+        return this.loseLink("silence");
       this.endDoubt(link);
     }
     switch (message.type) {
@@ -290,10 +291,9 @@ export class Feed implements LinkEvents {
   }
 
   onClose(link: Link): void {
-    if (link === this.link) return this.loseLink();
+    if (link === this.link) return this.loseLink("close");
     if (link !== this.splice.oldLink) return this.requester.onClose(link);
-    this.routes.suspect(link.edge);
-    this.loseFrames("stray", { edge: link.edge });
+    this.loseOldLink(link, "close");
   }
 
   private get trustedLink(): Link | undefined {
@@ -352,9 +352,9 @@ export class Feed implements LinkEvents {
     const { splice } = this;
     if (link === this.link) {
       if (!splice.oldLink) return this.onNews(news);
-      if (!splice.holdBack(news)) this.onClose(splice.oldLink);
+      if (!splice.holdBack(news)) this.loseOldLink(splice.oldLink, "silence");
     } else if (link === splice.oldLink) {
-      if (news.type !== "frames") return this.onClose(link);
+      if (news.type !== "frames") return this.loseOldLink(link, "word");
       this.onNews(splice.trim(news));
       if (this.reception.next >= splice.boundary) this.finishHandover();
     }
@@ -369,7 +369,12 @@ export class Feed implements LinkEvents {
       if (news.reason !== "slow_reader" && !this.unreadable) this.routes.suspect(link.edge);
       const letGo = news.reason !== "edge_stalled";
       if (!letGo) this.stalledLink = link;
-      return this.loseFrames("stopped", { edge: link.edge, letGo, retry: news.retry_ms });
+      return this.loseFrames("stopped", {
+        edge: link.edge,
+        sign: "word",
+        letGo,
+        retry: news.retry_ms,
+      });
     }
     // The stream may go on later than the schedule that an offer was made for.
     this.requester.withdrawUnawaited();
@@ -389,7 +394,8 @@ export class Feed implements LinkEvents {
       return this.reception.onLeadIn(frames);
     }
     const { leadIn } = this.reception;
-    if (!this.reception.onFrames(frames, !this.splice.oldLink, present)) return this.loseLink();
+    if (!this.reception.onFrames(frames, !this.splice.oldLink, present))
+      return this.loseLink("close");
     this.watch.onFrames();
     if (this.reception.next >= this.lectureFrames) this.flow = "stopped";
     this.listener.onFrames(frames, leadIn);
@@ -420,7 +426,7 @@ export class Feed implements LinkEvents {
     this.listener.onLost(loss);
   }
 
-  private loseLink(loss: Loss = {}): void {
+  private loseLink(sign: Sign): void {
     const link = this.replaceLink(undefined);
     if (!link) return;
     link.close();
@@ -428,7 +434,12 @@ export class Feed implements LinkEvents {
     this.routes.suspect(link.edge);
     this.requester.onClose(link);
     this.listener.onLinkChanged();
-    this.loseFrames("stopped", loss);
+    this.loseFrames("stopped", { edge: link.edge, sign });
+  }
+
+  private loseOldLink({ edge }: Link, sign: Sign): void {
+    this.routes.suspect(edge);
+    this.loseFrames("stray", { edge, sign });
   }
 
   private doubtEdge(link: Link): void {
@@ -437,7 +448,7 @@ export class Feed implements LinkEvents {
     // An edge that has restarted answers with a reset.
     link.send({ type: "beat" });
     this.listener.onLinkChanged();
-    this.loseFrames(this.flowing ? "suspended" : this.flow, { edge: link.edge, bySilence: true });
+    this.loseFrames(this.flowing ? "suspended" : this.flow, { edge: link.edge, sign: "silence" });
   }
 
   private endDoubt(link: Link): void {

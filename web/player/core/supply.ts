@@ -9,9 +9,12 @@ type State =
   | "missing" // An edge has not found the lecture, so nothing is asked while the buffer plays.
   | "gone back"; // It has left its stream, as the store has no quorum.
 
+/** How the frames stopped. Only an edge's word shows that the trouble is not the viewer's own. */
+export type Sign = "word" | "silence" | "close";
+
 /** What a viewing waits for from the cluster. src/tools/player/supply.h lacks only "missing". */
 export class Supply {
-  /** The edge whose silence is the only sign of a failure. */
+  /** The edge whose silence or close is the only sign of a failure. */
   silent?: string;
   private state: State = "steady";
   private explainedUntil?: number;
@@ -73,10 +76,15 @@ export class Supply {
     this.state = this.patient ? "patient" : "steady";
   }
 
-  /** `edge` may yet explain it, and is absent if a failure is certain. */
-  lose(edge: string | undefined, bySilence = false): void {
-    if (edge === undefined || !this.interrupted) this.silent = bySilence ? edge : undefined;
-    if (edge === undefined || (!this.interrupted && edge !== this.witness)) this.suspect(edge);
+  /** `edge` may yet be cleared. Nothing that was said before a close explains it. */
+  lose(edge: string, sign: Sign): void {
+    if (sign === "close") {
+      if (!this.interrupted || this.explained) this.silent = edge;
+      this.suspect(this.silent);
+    } else if (!this.interrupted) {
+      this.silent = sign === "silence" ? edge : undefined;
+      if (edge !== this.witness) this.suspect(edge);
+    }
     this.state = "lost";
   }
 

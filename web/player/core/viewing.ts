@@ -549,7 +549,7 @@ export class Viewing implements FeedListener {
     if (jump && !this.paused) this.runScreen();
   }
 
-  onLost({ edge, letGo, bySilence, retry = 0 }: Loss): void {
+  onLost({ edge, sign, letGo, retry = 0 }: Loss): void {
     this.heldUntil = 0;
     if (this.feed.reception.owesFirstFrame) return this.startAgain(retry);
     // A viewer who was waiting for a stream to pass has no companions, and can simply ask again
@@ -557,10 +557,9 @@ export class Viewing implements FeedListener {
     const ahead = (this.buffer.end - this.playhead.position) * nominalPeriod(this.playingSpeed);
     const waits = this.supply.patient && (this.paused || ahead > RESERVE_MS + STANDING_REACH_MS);
     if (!this.supply.interrupted) this.saver.onStall(true);
-    if (edge && letGo && !this.supply.interrupted)
-      this.supply.explain(edge, this.environment.now());
+    if (letGo && !this.supply.interrupted) this.supply.explain(edge, this.environment.now());
     if (waits) this.supply.reset();
-    else this.supply.lose(edge, bySilence);
+    else this.supply.lose(edge, sign);
     if (waits && this.playhead.running) this.saveAsVictim();
     this.waitUntil(this.backoff.afterFailure(retry));
   }

@@ -1,0 +1,197 @@
+// Who goes back when frames stop and a save fails: the victims of a failure while the store has no
+// quorum, and nobody else.
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/harness/tap.h"
+#include "simulation/scenario.h"
+
+namespace convoy::testing {
+namespace {
+
+constexpr Duration kTrouble = 16s;
+constexpr int kViewers = 40;
+
+// The students' own router.
+class Router final : public Tap, private LinkHandler {
+ public:
+  Router() : Tap([](std::string&) {}) {}
+
+  void reset_connections(Time now) {
+    while (!links_.empty()) {
+      const LinkId link = links_.begin()->first;
+      Tap::close(link);
+      on_close(now, link);
+    }
+  }
+
+  LinkId dial_edge(const Address& address, const std::string& token, const std::string& first,
+                   LinkHandler& handler) override {
+    const LinkId link = Tap::dial_edge(address, token, first, *this);
+    links_[link] = &handler;
+    return link;
+  }
+  void close(LinkId link) override {
+    links_.erase(link);
+    Tap::close(link);
+  }
+
+ private:
+  void on_open(Time now, LinkId link) override { links_.at(link)->on_open(now, link); }
+  void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override {
+    links_.at(link)->on_message(now, link, encoding, message);
+  }
+  void on_close(Time now, LinkId link) override {
+    links_.extract(link).mapped()->on_close(now, link);
+  }
+
+  std::map<LinkId, LinkHandler*> links_;
+};
+
+// Viewers with no buffer, who have all saved once.
+class Class {
+ public:
+  explicit Class(const Shape& shape) : simulation(kSeed, shape) {
+    TraceBuilder builder(kSeed);
+    builder.add_loners(kViewers, 0s, 4s, 0);
+    simulation.add({builder.build(), kTrouble + 15s, 0s, false, router.adapter()});
+    simulation.run_until(6s);
+  }
+  void lose_quorum() {
+    for (const std::size_t index : {0, 1}) cluster.kill(cluster.replicas[index]);
+    simulation.run_until(kTrouble);
+  }
+  std::uint64_t rewinds() {
+    simulation.run_until(kTrouble + 10s);
+    EXPECT_EQ(simulation.findings(0).screens_playing, kViewers);
+    return simulation.findings(0).rewinds;
+  }
+  void expect_timely_recoveries() {
+    simulation.finish();
+    EXPECT_LE(simulation.verdict(0).recovery.max, promise::kRecovery);
+    EXPECT_EQ(simulation.verdict(0).violations[check::Promise::kOrder], 0);
+  }
+
+  Router router;
+  Simulation simulation;
+  Cluster& cluster = simulation.cluster();
+};
+
+// Among twenty, the edge that was left is seldom one of its successor's usual witnesses.
+class Blame : public ::testing::TestWithParam<int> {
+ protected:
+  Class students{{.edges = GetParam(), .latency = 40ms, .viewer_distance = 10ms}};
+};
+
+TEST_P(Blame, AResetOfTheStudentsOwnConnectionsSendsNobodyBack) {
+  students.lose_quorum();
+  Host& machine = students.simulation.machine_of(0);
+  machine.post({}, [this](Time now) { students.router.reset_connections(now); });
+  EXPECT_EQ(students.rewinds(), 0);
+  EXPECT_EQ(students.simulation.findings(0).outages.size(), kViewers);
+}
+
+TEST_P(Blame, NorDoesTheirSilence) {
+  students.lose_quorum();
+  World& world = students.simulation.world();
+  world.isolate(students.simulation.machine_of(0).address());
+  students.simulation.at(kTrouble + 5s, [&world] { world.heal_all(); });
+  EXPECT_EQ(students.rewinds(), 0);
+}
+
+TEST_P(Blame, AnEdgeThatRestartsAtOnceHasStillFailed) {
+  students.lose_quorum();
+  EdgeNode& edge = students.cluster.busiest_edge();
+  const std::uint64_t victims = edge.load();
+  students.cluster.kill(edge);
+  students.cluster.repair(edge);
+  EXPECT_EQ(students.rewinds(), victims);
+  students.expect_timely_recoveries();
+}
+
+INSTANTIATE_TEST_SUITE_P(WithNoQuorum, Blame, ::testing::Values(1, 3, 20));
+
+TEST(TheVictimsOfAnEdge, GoBackInTimeThoughItWasSoundAMomentAgo) {
+  for (const auto fail : {&Cluster::kill, &Cluster::freeze, &Cluster::isolate}) {
+    for (const int edges : {3, 20}) {
+      Class students({.edges = edges, .latency = 10ms, .viewer_distance = 40ms, .tls = true});
+      students.lose_quorum();
+      EdgeNode& edge = students.cluster.busiest_edge();
+      const std::uint64_t victims = edge.load();
+      (students.cluster.*fail)(edge);
+      EXPECT_EQ(students.rewinds(), victims) << edges;
+      students.expect_timely_recoveries();
+    }
+  }
+}
+
+// They hear each other, so none knows better, and the replicas cannot be dialled anew in 300 ms.
+TEST(EdgesThatWereCutOffTogether, DoNotBlameADistantStore) {
+  for (Duration length = 3s; length < 9s; length += 700ms) {
+    Class students({.edges = 3});
+    Cluster& cluster = students.cluster;
+    for (Node& replica : cluster.replicas) replica.host().set_distance(60ms);
+    students.simulation.run_until(kTrouble - 5s);
+    for (Node& edge : cluster.edges) {
+      for (const Node* other : cluster.nodes()) {
+        if (other->role() == NodeRole::kEdge) continue;
+        cluster.cut(edge.name(), other->name(), edge);
+        cluster.cut(other->name(), edge.name(), edge);
+      }
+      students.simulation.at(kTrouble - 5s + length, [&cluster, &edge] { cluster.repair(edge); });
+    }
+    EXPECT_EQ(students.rewinds(), 0) << length / 1ms;
+  }
+}
+
+// As in seed 1402572. A save might lie only on the dead disk, the empty one and one that is old.
+TEST(ReplicasThatReturnBesideAnEmptyAndADeadOne, AreNoQuorum) {
+  Class students({.replicas = 5});
+  Cluster& cluster = students.cluster;
+  for (const std::size_t index : {0, 3}) cluster.kill(cluster.replicas[index]);
+  cluster.kill_with_its_disk(cluster.replicas[1]);
+  students.simulation.run_until(7s);
+  cluster.kill(cluster.replicas[4]);
+  for (const std::size_t index : {0, 1, 3}) cluster.repair(cluster.replicas[index]);
+  students.simulation.run_until(kTrouble);
+  EXPECT_EQ(std::ranges::count_if(cluster.replicas, &StoreNode::ready), 1);
+  cluster.kill(cluster.busiest_edge());
+  students.simulation.at(kTrouble + 3s, [&cluster] { cluster.repair(cluster.replicas[4]); });
+  EXPECT_GT(students.rewinds(), 0);
+  EXPECT_TRUE(std::ranges::all_of(cluster.replicas, &StoreNode::ready));
+  students.simulation.finish();
+  EXPECT_THAT(students.simulation.broken_promises(0), ::testing::IsEmpty());
+}
+
+// To the other edges, and to each student, it is that student's own outage.
+TEST(KnownBug, TheViewersOfAnEdgeThatOnlyStudentsCannotReachGoOnUnsaved) {
+  Class students({.edges = 3});
+  students.lose_quorum();
+  EdgeNode& edge = students.cluster.busiest_edge();
+  const std::uint64_t victims = edge.load();
+  students.cluster.cut(edge.name(), students.simulation.machine_of(0).address(), edge);
+  const std::uint64_t rewinds = students.rewinds();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rewinds, victims), "rewinds");
+}
+
+TEST(TheLastEdge, StartsNewcomersOnTime) {
+  for (const auto fail : {&Cluster::kill, &Cluster::freeze}) {
+    Simulation simulation(kSeed, {});
+    Cluster& cluster = simulation.cluster();
+    TraceBuilder builder(kSeed);
+    builder.add_loners(10, 5s, 15s, 0);
+    simulation.add({builder.build(), 20s});
+    for (Node& director : cluster.directors) (cluster.*fail)(director);
+    for (const std::size_t index : {0, 1}) {
+      (cluster.*fail)(cluster.replicas[index]);
+      (cluster.*fail)(cluster.edges[index]);
+    }
+    simulation.run_until(18s);
+    EXPECT_EQ(simulation.findings(0).screens_playing, 10);
+    EXPECT_THAT(simulation.findings(0).refusals, ::testing::IsEmpty());
+    EXPECT_EQ(simulation.verdict(0).violations[check::Promise::kStart], 0);
+  }
+}
+
+}  // namespace
+}  // namespace convoy::testing
