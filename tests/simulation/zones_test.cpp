@@ -254,6 +254,7 @@ TEST(Zones, TheLastOnePlaysOnAndTakesNewcomersWhenTheOthersAreDead) {
   simulation.run_until(200s);
   EXPECT_LE(findings.connections - dialled, 5 * 40) << "in a minute";
   EXPECT_THAT(findings.outages, ::testing::IsEmpty());
+  finish_with_no_harm_to(simulation, {audience});
 }
 
 TEST(Zones, TheLastOneRefusesNoStartOnceViewersHaveComeBack) {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/audience/audience_model.h"
@@ -181,6 +182,15 @@ TEST(Placement, LeavesRoomForAnyZonesViewers) {
       EXPECT_LE(model.fullest_edge(), 1.0) << "zone " << zone << " of " << edges << " edges";
     }
   }
+}
+
+TEST(KnownBug, HeirsChangeOftenUnderASteadyAudience) {
+  AudienceModel model = night_in_zones(12, 1, 3);
+  model.run(60);
+  model.totals = {};
+  model.run(600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(model.totals.standbys_moved, 4000), "standbys_moved");
+  EXPECT_LT(model.totals.standbys_moved, 8000);
 }
 
 TEST(Placement, NamedHeirsMoveFewerStandbysThanHashedOnes) {

@@ -254,10 +254,8 @@ test("a launch whose cookie is dropped uses the platform's storage, if that is o
   for (const storage of ["_parent", "kept", "late", "missing", undefined]) {
     const [, frame] = await launch("ada", { course: "17", storage }, viewer);
     const works = storage !== undefined && storage !== "missing";
-    await frame
-      .getByText(works ? "Algebra" : "blocks its cookie")
-      .first()
-      .waitFor();
+    if (works) await frame.locator("#lectures").getByText("Algebra").waitFor();
+    else await frame.getByText("blocks its cookie").waitFor();
   }
   await viewer.page.setExtraHTTPHeaders({});
   const [, frame] = await launch("ada", { course: "17", storage: "missing" }, viewer);
