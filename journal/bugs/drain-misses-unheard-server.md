@@ -8,6 +8,6 @@ Found by an independent tester (a model). Edges went on filling a server that `d
 
 **Cause.** Edges [keep servers that have left the map](edge-drops-servers-that-director-cannot-hear.md), and learn of a drain only from the map. The command took down for empty.
 
-**Fix.** It fails unless the server's machine refuses a connection. An edge that is down still passes for empty.
+**Fix.** It fails unless the server's machine refuses a connection. [Edges followed](drain-misses-unheard-edge.md).
 
-**Test.** `Operations.TheDrainOfAStreamServerThatCannotBeHeardFails`.
+**Test.** `Operations.TheDrainOfANodeThatCannotBeHeardFails`.

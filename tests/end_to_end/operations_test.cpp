@@ -91,22 +91,24 @@ TEST_F(Operations, ADrainHidesNoFaultThatWouldKeepTheNodeFromTakingOver) {
   EXPECT_NE(convoy({"drain", "edge-1", "--config", cluster_.config_file()}).exit_code, 0);
 }
 
-TEST_F(Operations, TheDrainOfAStreamServerThatCannotBeHeardFails) {
-  start({.edges = 1, .stream_servers = 2});
-  cluster_.inject("stream-2", SIGSTOP);
-  wait_until("it is down", [&] {
-    const auto nodes = nlohmann::json::parse(operate({"status", "--json"})).at("nodes");
-    return std::ranges::any_of(nodes, [](const nlohmann::json& node) {
-      return node.at("name") == "stream-2" && node.at("state") == "down";
+TEST_F(Operations, TheDrainOfANodeThatCannotBeHeardFails) {
+  start({.edges = 2, .stream_servers = 2});
+  for (const auto& node : {std::pair("stream-2", "streams"), std::pair("edge-2", "viewers")}) {
+    const std::string name = node.first;
+    const auto drain = [&] { return convoy({"drain", name, "--config", cluster_.config_file()}); };
+    cluster_.inject(name, SIGSTOP);
+    wait_until("it is down", [&] {
+      const auto nodes = nlohmann::json::parse(operate({"status", "--json"})).at("nodes");
+      return std::ranges::any_of(nodes, [&](const nlohmann::json& listed) {
+        return listed.at("name") == name && listed.at("state") == "down";
+      });
     });
-  });
-  const Outcome unheard = convoy({"drain", "stream-2", "--config", cluster_.config_file()});
-  EXPECT_NE(unheard.exit_code, 0);
-  EXPECT_THAT(unheard.errors, ::testing::HasSubstr("may still carry streams"));
-  cluster_.inject("stream-2", SIGKILL);
-  wait_until("its port refuses", [&] {
-    return convoy({"drain", "stream-2", "--config", cluster_.config_file()}).exit_code == 0;
-  });
+    const Outcome unheard = drain();
+    EXPECT_NE(unheard.exit_code, 0) << name;
+    EXPECT_THAT(unheard.errors, ::testing::HasSubstr(std::string("still carry ") + node.second));
+    cluster_.inject(name, SIGKILL);
+    wait_until("its port refuses", [&] { return drain().exit_code == 0; });
+  }
 }
 
 TEST_F(Operations, AStreamServerWithANewAddressCountsOnce) {

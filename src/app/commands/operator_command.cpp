@@ -134,17 +134,17 @@ json give_order(AdminClient& client, const std::string& method, const std::strin
       "would lose it");
 }
 
-void wait_until_drained(AdminClient& client, const std::string& name,
+void wait_until_drained(const Config& config, AdminClient& client, const std::string& name,
                         std::chrono::seconds timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   json last_used;
   while (true) {
     const json node = client.call("GET", drain_path(name));
-    // Edges go on using it, and learn of its drain only from the map.
-    if (node.at("state") == "down" && node.at("role") == "stream" &&
-        may_be_running(text(node.at("address")))) {
-      throw std::runtime_error(
-          fmt::format("the director cannot hear {}, which may still carry streams", name));
+    // A node that only the director has lost serves on, and nobody learns of its drain.
+    if (node.at("state") == "down" && node_may_be_running(config, node)) {
+      throw std::runtime_error(fmt::format(
+          "the order is kept, but the director cannot hear {}, which may still carry {}", name,
+          node.at("role") == "edge" ? "viewers" : "streams"));
     }
     if (node.at("state") == "drained" || node.at("state") == "down") {
       return fmt::print("{} is {}\n", name, text(node.at("state")));
@@ -175,10 +175,11 @@ Command::Action define_drain(CLI::App& app) {
                       ->capture_default_str();
   app.add_flag("--no-wait", options->no_wait, "Give the order and return")->excludes(timeout);
   return [make_client = add_client_options(app), options] {
-    AdminClient client = make_client();
+    const Config config = make_client.config();
+    AdminClient client(config, *make_client.directors);
     give_order(client, "PUT", drain_path(options->node));
     if (!options->no_wait) {
-      wait_until_drained(client, options->node, std::chrono::seconds(options->timeout_s));
+      wait_until_drained(config, client, options->node, std::chrono::seconds(options->timeout_s));
     }
     return 0;
   };

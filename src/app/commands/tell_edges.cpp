@@ -19,6 +19,12 @@ constexpr std::string_view kOrders = "/v1/admin/editions/";
 
 using Edges = std::map<std::string, Address>;  // Where to knock, by their names.
 
+bool may_be_running(const Address& address) {
+  const net::HttpResult result =
+      net::fetch_blocking({.url = fmt::format("http://{}/healthz", address), .timeout = 2s});
+  return !result.error.ends_with(std::strerror(ECONNREFUSED));
+}
+
 // A loopback address may be another machine's.
 Address door_of(const Address& admin, const Address& advertised) {
   const auto begins = [&](const char* host) { return admin.starts_with(host); };
@@ -43,6 +49,16 @@ Edges configured_edges(const Config& config) {
     edges[name] = door_of(admin_address(node), with_defaults(node).advertise);
   }
   return edges;
+}
+
+// `node` is as the director describes it.
+Address door_of(const Config& config, const nlohmann::json& node) {
+  const Address door = door_of(node.at("admin_address"), node.at("address"));
+  // A way through the proxy is never refused.
+  if (door.find('/') == Address::npos) return door;
+  const Edges edges = configured_edges(config);
+  const auto configured = edges.find(node.at("name"));
+  return configured == edges.end() ? door : configured->second;
 }
 
 // Settings with no tables for their nodes still list the edges, though not by name.
@@ -70,9 +86,7 @@ std::vector<std::string> give_order(const Config& config, const std::string& ord
     for (const nlohmann::json& edge : answer.at("unaware")) {
       const std::string name = edge.at("name");
       if (edge.at("state") == "down") {
-        const Address door = door_of(edge.at("admin_address"), edge.at("address"));
-        // A way through the proxy is never refused.
-        if (door.find('/') == Address::npos || !down.contains(name)) down[name] = door;
+        down[name] = door_of(config, edge);
       } else {
         down.erase(name);
         unaware.push_back(name);
@@ -109,10 +123,8 @@ bool tell_edges(const Config& config, const std::string& order) {
 
 }  // namespace
 
-bool may_be_running(const Address& address) {
-  const net::HttpResult result =
-      net::fetch_blocking({.url = fmt::format("http://{}/healthz", address), .timeout = 2s});
-  return !result.error.ends_with(std::strerror(ECONNREFUSED));
+bool node_may_be_running(const Config& config, const nlohmann::json& node) {
+  return may_be_running(door_of(config, node));
 }
 
 bool has_director(const Config& config) {

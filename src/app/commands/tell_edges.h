@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 
 #include "base/config/config.h"
@@ -9,8 +10,9 @@
 
 namespace convoy {
 
-// Only a machine that refuses the connection shows that the node does not run.
-bool may_be_running(const Address& address);
+// Only a machine that refuses the connection shows that the node does not run. `node` is as the
+// director describes it.
+bool node_may_be_running(const Config& config, const nlohmann::json& node);
 
 // False if every director's machine says at once that none runs.
 bool has_director(const Config& config);
