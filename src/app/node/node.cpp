@@ -149,8 +149,8 @@ net::HttpResponse Node::serve_admin(const net::HttpRequest& request) {
   if (request.path == "/healthz") return net::text_response(200, "alive");
   review_condition();  // Whoever is told "ready" may ask the director next.
   if (request.path == "/readyz") {
-    const std::optional<std::string> problem = obstacle();
-    return net::text_response(problem ? 503 : 200, problem.value_or("ready"));
+    const std::string& problem = condition_.obstacle;
+    return problem.empty() ? net::text_response(200, "ready") : net::text_response(503, problem);
   }
   if (!request.is_confidential && context_.config.cluster.encrypt) {
     return net::text_response(403, "use https://, and trust what `convoy keys authority` prints");

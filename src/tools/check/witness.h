@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/core/first_frames.h"
 #include "tools/check/findings.h"
 
 namespace convoy::check {
@@ -16,7 +17,7 @@ struct Rules {
   std::set<LectureId> tracked_lectures;  // Those that get an entry in Usage::groups.
   // Those of the zone that lists these students' network. Empty if none does.
   std::set<Address, std::less<>> own_edges;
-  std::map<LectureId, Frame> first_frames;  // Of the lectures whose start is trimmed away.
+  FirstFrames first_frames;
 };
 
 // Where a run is judged.
@@ -43,9 +44,7 @@ class Witness {
 
   Violation describe(Promise promise, Duration time, std::string what) const;
   std::vector<Service> services_since(Duration time) const;
-  Frame first_frame() const {
-    return rules.first_frames.contains(lecture) ? rules.first_frames.at(lecture) : 0;
-  }
+  Frame first_frame() const { return rules.first_frames.of(lecture); }
 
   const Rules& rules;
   Findings& findings;

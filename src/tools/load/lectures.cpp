@@ -38,7 +38,7 @@ std::map<LectureId, LectureInfo> find_lectures(Trace& trace, const Config& confi
       if (!storage) throw std::runtime_error("there is no library");
       const LectureInfo& info = found[lecture] = storage->describe(lecture).info();
       frames = info.frames;
-      if (info.first > 0) trace.first_frames[lecture] = info.first;
+      if (info.first > 0) trace.first_frames.trimmed[lecture] = info.first;
     } catch (const std::exception& error) {
       throw std::runtime_error(fmt::format(
           "the trace plays lecture {}, which is not synthetic (0 to {}), and {}; --library names a "

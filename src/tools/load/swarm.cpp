@@ -88,7 +88,7 @@ class Swarm::Viewer final : public PlayerHost {
   }
 
   Frame first_frame(LectureId lecture) const override {
-    return swarm_.trace_.first_frame_of(lecture);
+    return swarm_.trace_.first_frames.of(lecture);
   }
 
   // A player does not announce that it has finished, so it is looked at now and then.

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/core/first_frames.h"
 #include "base/core/synthetic_library.h"
 #include "base/core/time.h"
 #include "base/core/types.h"
@@ -43,11 +44,8 @@ struct Trace {
   // The ends of the lectures that are not synthetic. The reader leaves them 0, for whoever has the
   // library to fill in.
   std::map<LectureId, Frame> ingested;
-  std::map<LectureId, Frame> first_frames;  // Of those whose start is trimmed away.
+  FirstFrames first_frames;
 
-  Frame first_frame_of(LectureId lecture) const {
-    return first_frames.contains(lecture) ? first_frames.at(lecture) : 0;
-  }
   Frame frames_of(LectureId lecture) const {
     return lecture < kSyntheticLectures ? kSyntheticFrames : ingested.at(lecture);
   }
