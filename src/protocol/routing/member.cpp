@@ -91,10 +91,8 @@ bool Member::turns_newcomers_away() const {
   return stranded_ || turned_away_ || drain_ordered() || (leaving_ && has_refuge());
 }
 
-// Routes then name it after the only other edge, which its victims have therefore tried.
 bool Member::is_last_resort() const {
-  return drain_ordered() && !leaving_ && !turned_away_ &&
-         std::ranges::count(router_.edges(), false, &NodeInfo::draining) <= 1;
+  return drain_ordered() && !leaving_ && !turned_away_ && router_.needs_last_resort();
 }
 
 double Member::drain_share() const {
@@ -162,9 +160,10 @@ bool Member::others_have_room() const {
 }
 
 Time Member::poll(Time now) {
-  if (now - control::kSilenceLimit > poll_due_) forfeit_zone_level();
-  return poll_due_ =
-             std::min({consult_witnesses(now), tend_link(now), learn_without_director(now)});
+  if (now >= forfeit_ends_) set_zone_level(granted_level_);
+  if (now - control::kSilenceLimit > poll_due_) forfeit_zone_level(now);
+  return poll_due_ = std::min(
+             {consult_witnesses(now), tend_link(now), learn_without_director(now), forfeit_ends_});
 }
 
 // An edge may have been down at a closing, so its own disk is not enough.
@@ -216,7 +215,7 @@ Time Member::consult_witnesses(Time now) {
   if (severed()) {
     spdlog::info("{} is no longer cut off from the other zones", config_.self.name);
     beyond_.reset();
-    if (!joined_) forfeit_zone_level();
+    if (!joined_) forfeit_zone_level(now);
     return next;
   }
   spdlog::warn("{} hears neither the store nor most zones: sending its viewers to try their edges",
@@ -357,10 +356,17 @@ void Member::lose_director() {
 }
 
 // After a stall or a cut, the load that its level allowed for has gone to other nodes, and has
-// taken their part of the reserve. The director's next word replaces this.
-void Member::forfeit_zone_level() {
-  const double gone = std::exchange(reported_share_, 0);
-  if (zone_level_.share < 1) zone_level_.share = std::max(zone_level_.share - gone, 0.0);
+// taken their part of the reserve. This stands in for the director's next word, for as long as that
+// can take. Without one, nothing would ever say that this load has ended.
+void Member::forfeit_zone_level(Time now) {
+  if (granted_level_.share >= 1) return;
+  zone_level_.share = std::clamp(granted_level_.share - reported_share_, 0.0, zone_level_.share);
+  forfeit_ends_ = now + control::kLongestWait;
+}
+
+void Member::set_zone_level(ZoneLevel level) {
+  zone_level_ = granted_level_ = level;
+  forfeit_ends_ = kNever;
 }
 
 void Member::keep_even_reserve() {
@@ -479,8 +485,8 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   surplus_ = standing.surplus();
   crowded_from_ = standing.crowded_from();
   newcomer_level_ = 1 - standing.reserve_share();
-  zone_level_ = {1 - standing.zone_reserve_share(),
-                 now - promise::kRecovery - control::kBeatInterval};
+  set_zone_level(
+      {1 - standing.zone_reserve_share(), now - promise::kRecovery - control::kBeatInterval});
   if (!std::exchange(joined_, true)) {
     spdlog::info("{} joined director {}", config_.self.name, director_);
   }

@@ -154,7 +154,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   void hang_up_calls();
   void choose(Time now, LinkId link);
   void lose_director();
-  void forfeit_zone_level();
+  void forfeit_zone_level(Time now);
+  void set_zone_level(ZoneLevel level);
   void keep_even_reserve();
   void give_up_link(Time now, Duration pause = {});
   Duration redial_delay();
@@ -183,7 +184,9 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   NodeName director_;
   Duration clock_offset_;
   double newcomer_level_ = 1;
-  ZoneLevel zone_level_;
+  ZoneLevel granted_level_;
+  ZoneLevel zone_level_;  // That, less any forfeit.
+  Time forfeit_ends_ = kNever;
   double reported_share_ = 0;  // Of its room.
   std::uint32_t crowded_from_ = 0;
   std::uint32_t surplus_ = 0;

@@ -91,6 +91,10 @@ ClusterMap Router::few_edges(std::uint64_t hash) const {
   return few;
 }
 
+bool Router::needs_last_resort() const {
+  return std::ranges::count(edges_, false, &NodeInfo::draining) <= 1;
+}
+
 void Router::index_edges() {
   const std::vector<NodeInfo> before = std::exchange(edges_, {});
   for (const auto& [name, node] : map_.nodes) {
@@ -98,12 +102,12 @@ void Router::index_edges() {
   }
   const auto ordered = std::ranges::find_if(
       edges_, [](const NodeInfo& edge) { return edge.draining && !edge.drain_passes; });
-  const bool lone = std::ranges::count(edges_, false, &NodeInfo::draining) == 1;
-  const Address last_resort = lone && ordered != edges_.end() ? ordered->address : Address();
-  if (std::exchange(last_resort_, last_resort) != last_resort) ++generation_;
+  Address last_resort;
   if (!std::ranges::all_of(edges_, &NodeInfo::draining)) {
+    if (needs_last_resort() && ordered != edges_.end()) last_resort = ordered->address;
     std::erase_if(edges_, [](const NodeInfo& edge) { return edge.draining; });
   }
+  if (std::exchange(last_resort_, last_resort) != last_resort) ++generation_;
   for (const NodeInfo& edge : before) {
     if (!map_.nodes.contains(edge.name)) lost_edge_ = edge.address;
   }

@@ -72,6 +72,8 @@ class Router {
   const std::vector<LiveBand>& bands(const RouteKey& group) const { return resolve(group).bands; }
   // The edges that take viewers, by name. Draining ones count only if there is no other.
   const std::vector<NodeInfo>& edges() const { return edges_; }
+  // At most one edge does not drain. Routes then name a drained one too, for that one's victims.
+  bool needs_last_resort() const;
   std::optional<std::size_t> find_edge(const NodeName& name) const;
   // The edges that may own bands for the students of a zone: its own, or all if it has none.
   const std::vector<std::size_t>& pool(const ZoneName& zone) const;

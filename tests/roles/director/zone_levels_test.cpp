@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "control_plane.h"
+#include "protocol/routing/control_link.h"
 
 namespace convoy::testing {
 namespace {
@@ -163,6 +164,30 @@ TEST(ZoneReserve, ANodeThatWakesOrRestartsNeverOffersWhatItsVictimsHaveTaken) {
       ASSERT_LT(plane.member("e2").zone_level().share, 0.03) << restarts << ", " << since / 1ms;
     }
   }
+}
+
+TEST(ZoneReserve, WithNoDirectorWhatANodeGivesUpAtAStallComesBack) {
+  ControlPlane plane(1, 3, 3, 1, /*zones=*/3);
+  for (const char* name : {"s0", "s1", "s2"}) {
+    plane.node(name).room = kRoom;
+    plane.node(name).used = 660;
+  }
+  plane.settle();
+  plane.world.run_for(4s);
+  const Member& server = plane.member("s2");
+  const double granted = server.zone_level().share;
+  ASSERT_NEAR(granted, 2.0 / 3, 0.01);
+  plane.kill("d0");
+  // The second stall comes before the first one's forfeit has ended.
+  for (int stall = 0; stall < 2; ++stall) {
+    plane.world.host("s2").freeze();
+    plane.world.run_for(4s);
+    plane.world.host("s2").wake();
+    plane.world.run_for(control::kTimeToFindDirector);
+    EXPECT_LT(server.zone_level().share, 0.03) << stall;
+  }
+  plane.world.run_for(control::kLongestWait);
+  EXPECT_EQ(server.zone_level().share, granted);
 }
 
 TEST(ZoneReserve, ANewDirectorKnowsHowLargeTheLostZoneWas) {
