@@ -46,9 +46,9 @@ edges give a server up. One such stall stopped thousands on the national night, 
 An edge does not know which servers share a machine, and need not. By the time that it asks a second one, the first one's neighbours have missed a beat too, or owe a sign of life.
 With only stream servers' machines stalling, no start of 114,000 was late or refused.
 
-Edges still go back to such a machine 40 ms after each stall. [Putting it last in its zone for 10 s](../experiments/unsteady_servers/README.md) cut interruptions from 152 to 61, and rate violations from 13 to 3,
+Edges went back to such a machine 40 ms after each stall. Putting it last in its zone for 10 s cut interruptions from 152 to 61, and rate violations from 13 to 3,
 with one machine that stalled about every 2 s. **We left that out**, as the rush of `NobodyGoesBackHoweverDeepAnEdgesBacklog` then had 24 rewinds. Without it, seed 8 of that rush had 108, and the others from 1 to 9 none.
-So it may only have exposed [that fault](going-on-unsaved.md#a-link-that-stays-full), and was not tried again once that was mended. We also do not know whether the fault is older than the changes above.
+So it may only have exposed [that fault](going-on-unsaved.md#a-link-that-stays-full), and [was taken up again](bugs/stalling-server-is-used-again.md) once that was mended. We also do not know whether the fault is older than the changes above.
 
 No real processes were stalled for any of this.
 

@@ -1,12 +1,18 @@
 # Edges give new streams to a server that keeps stalling
 
-**State:** open
-**Cost:** those viewers are interrupted if a later stall lasts about 700 ms
+**State:** fixed, but for lectures from a bucket
 
-[Simulated stalls](../refusals-with-room.md#stalls) showed it.
+**Cost:** for 10 s after a stall, the other servers of the zone take the new streams, as far as they have room
 
-**Cause.** A server is suspect only until 40 ms after its silence has ended.
+[Simulated stalls](../refusals-with-room.md#stalls) showed it, and so did [a night on separate machines](../zones-on-separate-machines.md). Those streams' viewers are interrupted if a later stall lasts about 700 ms.
 
-**Attempt.** [Putting it last for 10 s](../../experiments/unsteady_servers/README.md) cut interruptions from 152 to 61, but a test of a rush then had rewinds. It has not been tried since.
+**Cause.** A server was suspect only until 40 ms after its silence had ended.
 
-**Test.** `KnownBug.AServerThatHasJustStalledGetsNewStreams`.
+**Fix.** A server that was out of touch for longer than the covered delay comes last in its zone for 10 s. It still takes what no other has room for.
+
+A first attempt did that for any server that was overdue, which cut interruptions from 152 to 61. It was left out as a test of a rush then had rewinds, which were [another bug's](../going-on-unsaved.md#a-link-that-stays-full).
+Busy machines are often overdue for a moment, so this one needs a longer silence. Those figures were not measured again.
+
+**Left.** A lecture from a bucket stays with the servers that cache it, as a cold cache can refuse a start at once.
+
+**Tests.** `Stalls.AServerThatKeepsStallingGetsNoNewStreamsUntilThatEnds` and `Rate.AServerThatHasJustStalledGetsNoNewStreams` fail without the fix. `Stalls.AServerThatHasJustStalledStillTakesWhatNoOtherHasRoomFor` guards against it.

@@ -222,5 +222,21 @@ TEST(ABadLink, SlowsAClassOnlyToTheStandingMarginAndKeepsItsViewerInIt) {
   EXPECT_EQ(total(simulation.cluster(), &EdgeStats::admitted), 11);
 }
 
+TEST(Rate, AServerThatHasJustStalledGetsNoNewStreams) {
+  Simulation simulation(kSeed, {.edges = 1, .stream_servers = 2});
+  StreamNode& unsteady = simulation.cluster().stream_servers.front();
+  TraceBuilder builder(kSeed);
+  builder.add_loners(4, 0s, 1s, 0);
+  builder.add_loners(10, 4s, 5s, 4);
+  simulation.add({builder.build(), 10s});
+  simulation.run_until(3s);
+  unsteady.host().freeze();
+  simulation.run_until(3400ms);
+  unsteady.host().wake();
+  const std::uint64_t before = unsteady.load();
+  simulation.run_until(6s);
+  EXPECT_LE(unsteady.load(), before);
+}
+
 }  // namespace
 }  // namespace convoy::testing

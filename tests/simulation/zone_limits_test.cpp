@@ -1,4 +1,4 @@
-// What is left open in journal/bugs/severed-or-alone.md and stalling-server-is-used-again.md.
+// What is left open in journal/bugs/severed-or-alone.md.
 
 #include <gtest/gtest-spi.h>
 
@@ -35,22 +35,6 @@ TEST(KnownBug, ThoseWhoWaitAtAFullClusterPlayUnsavedInASeveredZone) {
   simulation.run_until(40s);
   EXPECT_GE(severed->edge.stats().saved, saved + unsaved);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsaved, 0), "unsaved");
-}
-
-TEST(KnownBug, AServerThatHasJustStalledGetsNewStreams) {
-  Simulation simulation(kSeed, {.edges = 1, .stream_servers = 2});
-  StreamNode& unsteady = simulation.cluster().stream_servers.front();
-  TraceBuilder builder(kSeed);
-  builder.add_loners(4, 0s, 1s, 0);
-  builder.add_loners(10, 4s, 5s, 4);
-  simulation.add({builder.build(), 10s});
-  simulation.run_until(3s);
-  unsteady.host().freeze();
-  simulation.run_until(3400ms);
-  unsteady.host().wake();
-  const std::uint64_t before = unsteady.load();
-  simulation.run_until(6s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unsteady.load(), before), "unsteady");
 }
 
 }  // namespace

@@ -93,7 +93,7 @@ ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Deman
                                        const std::vector<LinkId>& except,
                                        std::optional<LectureId> cached) {
   Server* best = nullptr;
-  std::tuple<bool, bool, bool, bool, double> best_rank;
+  std::tuple<bool, bool, bool, bool, bool, double> best_rank;
   const Tally inside = tally(false);
   const Tally outside = tally(true);
   for (auto& [address, server] : servers_) {
@@ -108,7 +108,9 @@ ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Deman
     const bool favoured =
         cached ? load < peers.heavy_load()
                : load < kLightLoad && (!server.streams.empty() || !peers.enough_in_use());
-    const std::tuple rank(suspect(now, server), server.retiring(), away, !favoured,
+    // A machine that has just stalled is the likeliest to stall again. A cold cache is worse.
+    const bool unsteady = !cached && now < server.stalled + promise::kRateWindow;
+    const std::tuple rank(suspect(now, server), server.retiring(), away, unsteady, !favoured,
                           cached && favoured ? cached_rank(*cached, server.entry.name) : load);
     if (best == nullptr || rank < best_rank) {
       best = &server;
@@ -353,8 +355,11 @@ void ServerLinks::tend(Time now, Server& server, std::uint64_t promised) {
   // Orders leave at the end of the turn that stamps them, which on a starved edge is much later.
   if (server.awaited < now) server.owes_since = std::min(server.owes_since, now);
   if (server.asked < now) server.owes_answer_since = std::min(server.owes_answer_since, now);
-  if (server.answering && overdue(now, server)) doubt_sleepers(now);
   const Time read = network_.read_until(now);
+  if (server.answering && overdue(now, server)) {
+    if (read - promise::kCoveredDelay > server.in_touch()) server.stalled = now;
+    doubt_sleepers(now);
+  }
   const Duration silence =
       kServerSilence + (congested_ || server.congested ? kCongestedSilence : 0s);
   // A server whose frames come is kept, however late its echo. A deaf one stops by itself, and its
@@ -425,6 +430,7 @@ void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
   const bool is_back = !std::exchange(server.answering, true);
   server.back_off = {};
   server.used_millislots = delivery.used_millislots();
+  ++server.reports;
   server.total_millislots = delivery.total_millislots();
   server.margin_millislots = delivery.margin_millislots();
   server.promised_millislots = delivery.promised_millislots();

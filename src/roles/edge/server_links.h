@@ -36,12 +36,14 @@ class ServerLinks : public VideoLinkHandler {
     Time asked = kNever;
     Time owes_answer_since = kNever;
     Time silence_ended = Time::min();
-    PathState path;  // As of the last opening.
+    Time stalled = Time::min();  // When it had last been out of touch for over the covered delay.
+    PathState path;              // As of the last opening.
     Time next_beat;
     std::int64_t echo = 0;
     Time next_dial;
     Duration back_off{};
     std::uint64_t used_millislots = 0;  // As last reported, plus what was asked for since.
+    std::uint64_t reports = 0;          // How often it has been reported.
     std::uint64_t total_millislots = 0;
     std::uint64_t margin_millislots = 0;
     std::uint64_t promised_millislots = 0;
@@ -93,9 +95,9 @@ class ServerLinks : public VideoLinkHandler {
   bool overdue(Time now, const Server& server) const;
   // That, or its beat is late or has just been. Others get the new streams meanwhile.
   bool suspect(Time now, const Server& server) const;
-  // The least loaded server that seems to have room, in this edge's zone if possible, or null. For
-  // a lecture that servers cache, every edge prefers the same ones, until they are well above the
-  // mean.
+  // The least loaded server that seems to have room, in this edge's zone and steady if possible, or
+  // null. For a lecture that servers cache, every edge prefers the same ones, until they are well
+  // above the mean.
   Server* pick(Time now, std::uint64_t millislots, Demand demand, const std::vector<LinkId>& except,
                std::optional<LectureId> cached);
   std::size_t answering() const { return answering_; }

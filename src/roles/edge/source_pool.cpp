@@ -82,6 +82,7 @@ void SourcePool::describe(EdgeStats& stats) const {
 
 void SourcePool::close_tap(Tap& tap) {
   if (tap.server == nullptr) return;
+  if (tap.reports == tap.server->reports) tap.server->used_millislots -= tap.millislots;
   if (tap.server->streams.erase(tap.id) != 0) {
     // A server applies closes first, so an open that has not left yet is withdrawn instead.
     auto& opens = *tap.server->orders.mutable_open();
@@ -136,11 +137,12 @@ Open& SourcePool::ask(Time now, StreamId stream, Source& source, ServerLinks::Se
   // The first that was asked keeps its chance, as its answer may be on its way.
   if (source.active.server == nullptr) std::swap(source.active, source.trial);
   close_tap(source.trial);
-  source.trial = {next_tap_++, server};
+  source.trial = {next_tap_++, server, millislots_for(request.lecture, request.group.speed),
+                  server->reports};
   if (!moving) source.tried.push_back(server->link);
   stream_of_tap_[source.trial.id] = stream;
   server->streams.insert(source.trial.id);
-  server->used_millislots += millislots_for(request.lecture, request.group.speed);
+  server->used_millislots += source.trial.millislots;
   Open& open = *server->orders.add_open();
   open.set_stream(source.trial.id);
   open.set_lecture(request.group.lecture);

@@ -80,6 +80,9 @@ class SourcePool : ServerLinks::Listener {
   struct Tap {
     StreamId id = 0;
     ServerLinks::Server* server = nullptr;
+    // What this edge added to the server's load for it, which stands until the next report.
+    std::uint64_t millislots = 0;
+    std::uint64_t reports = 0;
   };
   struct Source {
     Request request;

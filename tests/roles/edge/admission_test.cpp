@@ -542,7 +542,7 @@ TEST_F(ShowingAPassAgain, ToLoseItEarnsNoSecondOne) {
   EXPECT_EQ(streams_served(), 9U);
 }
 
-TEST_F(KnownBug, OvertakenRequestsHoldTheirSlotsUntilTheServerAnswers) {
+TEST_F(Admitting, OvertakenRequestsGiveTheirSlotsBackAtOnce) {
   start(1, 10);
   world.host("stream0").set_distance(10ms);
   for (Frame i = 0; i < 4; ++i) play(i * 5000);
@@ -556,7 +556,8 @@ TEST_F(KnownBug, OvertakenRequestsHoldTheirSlotsUntilTheServerAnswers) {
     world.run_for(2ms);
   }
   world.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge->stats().refused_for.of(Shortage::kSlots), 0U), "kSlots");
+  EXPECT_EQ(edge->stats().refused_for.of(Shortage::kSlots), 0U);
+  EXPECT_EQ(streams_served(), 4U);
 }
 
 TEST_F(KnownBug, WithNoDirectorAPassIsOwedAStreamOnEveryEdge) {

@@ -67,5 +67,41 @@ TEST_F(Stalls, TheLoadOfServersThatWereOnlyOutOfReachCountsOnce) {
   EXPECT_FALSE(newcomer.frames.empty());
 }
 
+TEST_F(Stalls, AServerThatKeepsStallingGetsNoNewStreamsUntilThatEnds) {
+  start();
+  for (const Frame frame : {0, 500}) play(frame);
+  world.run_for(1s);
+  const auto play_some = [this] {
+    for (int each = 0; each < 4; ++each) play(500 * clients.size());
+    world.run_for(1s);
+  };
+  for (int stall = 0; stall < 3; ++stall) {
+    world.host("stream0").freeze();
+    world.run_for(400ms);
+    world.host("stream0").wake();
+    world.run_for(3s);
+    play_some();
+  }
+  EXPECT_EQ(servers.at("stream0").stats().streams, 1U);
+  world.run_for(promise::kRateWindow);
+  play_some();
+  EXPECT_EQ(servers.at("stream0").stats().streams, 5U);
+}
+
+TEST_F(Stalls, AServerThatHasJustStalledStillTakesWhatNoOtherHasRoomFor) {
+  start(2, 10);
+  for (const Frame frame : {0, 500}) play(frame);
+  world.run_for(1s);
+  world.host("stream0").freeze();
+  world.run_for(400ms);
+  world.host("stream0").wake();
+  world.run_for(1s);
+  while (clients.size() < 10) {
+    play(500 * clients.size());
+    world.run_for(200ms);
+  }
+  EXPECT_EQ(streams_served(), 10U);
+}
+
 }  // namespace
 }  // namespace convoy::testing
