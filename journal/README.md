@@ -3,7 +3,7 @@
 Each file records one decision: the problem, the options with their numbers, and what failed. Figures and names are those of its day.
 [The manual](../README.md#the-manual) describes the product as it is. **Replaced** marks a decision that a later one undid, in whole or in part.
 
-[Bugs](bugs/README.md) has a file for each bug that testers found, and [what the fixes cost in speed](cost-of-the-fixes.md). [Reviewers object](reviews-of-changed-tests.md) to some of their tests.
+[Bugs](bugs/README.md) has a file for each bug that testers found, and [what the fixes cost in speed](cost-of-the-fixes.md). [Reviewers object](reviews-of-changed-tests.md) to some of their tests. [The manual's contradictions](contradictions.md) were settled one by one.
 
 ## The shape of the system
 

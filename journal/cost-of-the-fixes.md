@@ -134,4 +134,19 @@ SEED=9501 UNTIL=400 FAULTS=330 benchmarks/night/run.sh build/convoy 1
 | Handovers | 1,208, 1,395, 1,327 | 1,259, 3,108, 1,698 |
 
 The store takes 13% more processor time, and the median recovery is 10% slower. [The receipt](bugs/two-damaged-logs-lose-a-save.md) is the likely cause of the first, but the fixes were timed together.
-The slower recovery and the 3,108 handovers are untraced. Fixes after `66916bc9` were not timed.
+The slower recovery and the 3,108 handovers are untraced.
+
+### Later fixes
+
+`adda8ba1` and `f34c14bd` ran in turn in the same way, with `SEED=9502`. These are all the runs. The host took 16% and 23% during the first pair.
+
+| | `adda8ba1` | `f34c14bd` |
+|---|---|---|
+| Violations | **398,605**, 0, 0 | 0, 0, 0 |
+| Refusals | **70**, 0, 0 | 0, 0, 0 |
+| First frame, p99, ms | 746, 20.1, 20.1 | 44.8, 20.0, 20.7 |
+| Median recovery, ms | 651, 373, 383 | 377, 377, 387 |
+| Slowest recovery, s | 1.32, 1.30, 1.27 | 1.27, 1.29, 1.28 |
+| The cluster's processor seconds | 4,220, 2,582, 2,586 | 2,753, 2,543, 2,727 |
+
+The median processor time, as the host measured it, was 3.8% higher. The zones' fixes came after `f34c14bd`.

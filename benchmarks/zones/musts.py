@@ -48,7 +48,7 @@ def of_fault(report: Json, phase: Phase) -> Iterator[Check]:
         f"{name}, with {roles.count('store')} of five replicas: {after['viewers']} viewers went on "
         f"within {after['recovery_ms']:.0f} ms")
     yield after["longest_freeze_ms"] <= RECOVERY_MS, f"{name}: the longest freeze was {after['longest_freeze_ms']:.0f} ms"
-    yield after["saved_again_ms"] <= SETTLING * 1000, f"{name}: all were saved again after {after['saved_again_ms']:.0f} ms"
+    yield after["last_slow_save_ms"] <= SETTLING * 1000, f"{name}: the last slow save ended after {after['last_slow_save_ms']:.0f} ms"
     if phase.kind != "isolate":
         others = after["viewers_on_sound_edges"] + report["unexplained_outages"]
         yield others == 0, f"{name}: frames stopped for {others} other viewers"

@@ -97,7 +97,7 @@ class Country {
       outcome.recovery = std::max(outcome.recovery, verdict.recovery.max);
       for (const auto& [time, aftermath] : verdict.aftermaths) {
         outcome.freeze = std::max(outcome.freeze, aftermath.longest_freeze);
-        outcome.saved_again = std::max(outcome.saved_again, aftermath.saved_again);
+        outcome.saved_again = std::max(outcome.saved_again, aftermath.last_slow_save);
         outcome.victims_on_sound_edges += aftermath.victims_on_sound_edges;
       }
       outcome.victims += verdict.victims;

@@ -56,6 +56,7 @@ void Findings::add(const Findings& other) {
   screen_rate_error.add(other.screen_rate_error);
   freezes.add(other.freezes);
   slow_saves.add(other.slow_saves);
+  breaks_in_saving.add(other.breaks_in_saving);
   listed_frames.add(other.listed_frames);
   listed_starts.add(other.listed_starts);
   for (std::size_t i = 0; i < kPromiseNames.size(); ++i) {

@@ -139,6 +139,7 @@ struct Findings {
   Peaks screen_rate_error;
   Peaks freezes;     // Their lengths in microseconds, by their start.
   Peaks slow_saves;  // When waits of over kInFlight for any acknowledgement ended, by their start.
+  Peaks breaks_in_saving;  // Those of them that needed another save, or took over kRecoveryLimit.
   OwnZoneShare listed_frames;
   OwnZoneShare listed_starts;
 

@@ -110,9 +110,8 @@ void ResumeChecker::on_saved(Duration time, std::uint64_t sequence, Frame positi
   check_deadlines(time);
   const auto found = find_save(sequence);
   // A routine save may take over a second. One that needed no other shows no break in saving.
-  if (found != saves_.end() && found->sent == waits_since_ && time - found->sent <= kRecoveryLimit)
-    waits_since_.reset();
-  end_wait(time);
+  end_wait(time, /*routine=*/found != saves_.end() && found->sent == waits_since_ &&
+                     time - found->sent <= kRecoveryLimit);
   // An answer may come after that to a newer save.
   if (found == saves_.end() || found->acknowledged) return;
   found->awaited = false;
@@ -157,9 +156,11 @@ void ResumeChecker::finish(Duration time) {
   end_wait(time);
 }
 
-void ResumeChecker::end_wait(Duration time) {
+void ResumeChecker::end_wait(Duration time, bool routine) {
   const Duration since = std::exchange(waits_since_, std::nullopt).value_or(time);
-  if (time - since > kInFlight) witness_.findings.slow_saves.raise(since, time.count());
+  if (time - since <= kInFlight) return;
+  witness_.findings.slow_saves.raise(since, time.count());
+  if (!routine) witness_.findings.breaks_in_saving.raise(since, time.count());
 }
 
 std::optional<Frame> ResumeChecker::acknowledged(LectureId lecture) const {

@@ -58,7 +58,7 @@ class ResumeChecker {
   bool is_on_screen(Frame position, std::optional<Frame> stall) const;
   std::vector<Save>::iterator find_save(std::uint64_t sequence);
   void check_deadlines(Duration time);
-  void end_wait(Duration time);
+  void end_wait(Duration time, bool routine = false);
 
   Witness& witness_;
   // In the store's order. For each lecture, the last acknowledged save and all that follow it.

@@ -122,12 +122,16 @@ void add_waits(const Findings& findings, std::span<const Fault> faults,
   for (auto each = aftermaths.rbegin(); each != aftermaths.rend(); ++each) {
     auto& [time, aftermath] = *each;
     const Duration from = std::chrono::floor<std::chrono::seconds>(time - kInFlight);
+    const auto last_of = [&, at = time](const Peaks& waits) {
+      return std::max(Duration(waits.max(from, to)), at) - at;
+    };
+    aftermath.last_slow_save = last_of(findings.slow_saves);
     // Waits are kept by the second, and that of a return holds those which the return caused.
     const Duration until = std::ranges::find(faults, time, &Fault::at)->until;
     to = std::min(to,
                   std::max<Duration>(std::chrono::floor<std::chrono::seconds>(until) - 1us, time));
     aftermath.longest_freeze = Duration(findings.freezes.max(from, to));
-    aftermath.saved_again = std::max(Duration(findings.slow_saves.max(from, to)), time) - time;
+    aftermath.saved_again = last_of(findings.breaks_in_saving);
     to = from - 1us;
   }
 }

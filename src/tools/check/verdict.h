@@ -13,7 +13,10 @@ struct Aftermath {
   std::uint64_t victims_on_sound_edges = 0;  // They lost only their stream server.
   Duration slowest_recovery{};
   Duration longest_freeze{};
-  Duration saved_again{};  // From the failure to the end of the last slow save.
+  // From the failure to the end of the last break in saving that began while it lasted,
+  Duration saved_again{};
+  // and to the end of the last slow save, whatever its cause.
+  Duration last_slow_save{};
 };
 
 // Promises 1 to 4, once the failures are known. fraction.h judges promise 5.

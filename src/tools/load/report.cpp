@@ -179,7 +179,8 @@ class ReportBuilder {
                       {"viewers_on_sound_edges", aftermath.victims_on_sound_edges},
                       {"recovery_ms", millis(aftermath.slowest_recovery)},
                       {"longest_freeze_ms", millis(aftermath.longest_freeze)},
-                      {"saved_again_ms", millis(aftermath.saved_again)}});
+                      {"saved_again_ms", millis(aftermath.saved_again)},
+                      {"last_slow_save_ms", millis(aftermath.last_slow_save)}});
     }
     return list;
   }

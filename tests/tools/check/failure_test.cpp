@@ -94,9 +94,10 @@ TEST_F(Failure, IsNotChargedWithALaterSaveThatIsOnlySlow) {
     const auto [slow, position] = std::pair(sequence, next);
     flow(time);
     events.on_saved(now, slow, position);
-    return Duration(findings.slow_saves.max(0s, elapsed()));
+    return Duration(findings.breaks_in_saving.max(0s, elapsed()));
   };
   EXPECT_EQ(saved_again_after_one_of(1200ms), 0s);
+  EXPECT_GT(findings.slow_saves.max(0s, elapsed()), 0);
   EXPECT_GT(saved_again_after_one_of(3200ms), 0s);
 }
 
@@ -110,6 +111,7 @@ TEST_F(Failure, IsNotChargedWithAWaitThatBeganAfterItsEnd) {
   save();
   flow(15s);
   EXPECT_EQ(verdict({over}).aftermaths.at(5s).saved_again, 0s);
+  EXPECT_GT(verdict({over}).aftermaths.at(5s).last_slow_save, over.until - over.at);
 }
 
 TEST_F(Failure, ARefusalIsCountedInItsSecond) {
