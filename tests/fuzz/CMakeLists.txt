@@ -1,9 +1,9 @@
 # One program holds every target. `run` builds it with clang and libFuzzer. In any other build the
 # targets run their seeds as tests, so they keep compiling and past finds stay fixed.
-add_library(convoy_fuzz_targets OBJECT cluster_target.cpp file_targets.cpp peer_targets.cpp
-                                       tls_target.cpp wire_targets.cpp)
+add_library(convoy_fuzz_targets OBJECT cluster_target.cpp file_targets.cpp ingest_targets.cpp
+                                       peer_targets.cpp studio_target.cpp tls_target.cpp wire_targets.cpp)
 set(uses convoy_fuzz_targets convoy_edge convoy_stream convoy_load convoy_media convoy_simulated_etcd
-         convoy_backups convoy_store_support)
+         convoy_backups convoy_search convoy_studio convoy_store_support)
 target_include_directories(convoy_fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 list(SUBLIST uses 1 -1 libraries)
 target_link_libraries(convoy_fuzz_targets PUBLIC ${libraries} GTest::gtest)

@@ -6,24 +6,16 @@
 #include "adapters/media/frame_file.h"
 #include "base/core/file.h"
 #include "base/core/invariant.h"
+#include "fuzz/scratch_file.h"
 #include "fuzz/target.h"
 #include "protocol/positions/entry.h"
 #include "protocol/positions/old_formats.h"
 #include "tools/load/audience.h"
-#include "tools/local/scratch_folder.h"
 
 // Parsers of files. Each may refuse its input with an exception.
 
 namespace convoy::fuzz {
 namespace {
-
-std::filesystem::path scratch_file(const char* name, std::string_view content) {
-  static const local::ScratchFolder folder;
-  std::filesystem::path path = folder.path() / name;
-  std::filesystem::remove(path);
-  write_file(path, content);
-  return path;
-}
 
 void trace(std::string_view input) {
   Trace trace;

@@ -54,33 +54,6 @@ Faces faces_in(std::string_view boxes) {
   return faces;
 }
 
-std::string cue_text(std::string_view sample) {
-  const std::string_view words = take(sample, take_number(sample, 2));
-  if (!is_utf8(words)) throw std::runtime_error("it is not UTF-8");
-  const Faces faces = faces_in(sample);
-  std::string text;
-  std::string closing;
-  std::size_t character = 0;
-  for (const char byte : words) {
-    const bool begins_one = (static_cast<unsigned char>(byte) & 0xC0U) != 0x80U;
-    if (const auto face = begins_one ? faces.find(character++) : faces.end(); face != faces.end()) {
-      text += closing;
-      closing.clear();
-      for (std::size_t bit = 0; bit < kFaceTags.size(); ++bit) {
-        if ((face->second >> bit & 1U) == 0) continue;
-        text += fmt::format("<{}>", kFaceTags[bit]);
-        closing.insert(0, fmt::format("</{}>", kFaceTags[bit]));
-      }
-    }
-    if (byte == '<' || byte == '&') {
-      text += byte == '<' ? "&lt;" : "&amp;";
-    } else if (byte != '\0') {
-      text += byte;
-    }
-  }
-  return text + closing;
-}
-
 // Writes the track's samples to a file, and lists them on the lecture's clock.
 std::vector<ListedPacket> copy_samples(const Source& source, const Track& track,
                                        const fs::path& samples, Warnings& warnings) {
@@ -109,6 +82,33 @@ std::vector<ListedPacket> copy_samples(const Source& source, const Track& track,
 }
 
 }  // namespace
+
+std::string timed_cue_text(std::string_view sample) {
+  const std::string_view words = take(sample, take_number(sample, 2));
+  if (!is_utf8(words)) throw std::runtime_error("it is not UTF-8");
+  const Faces faces = faces_in(sample);
+  std::string text;
+  std::string closing;
+  std::size_t character = 0;
+  for (const char byte : words) {
+    const bool begins_one = (static_cast<unsigned char>(byte) & 0xC0U) != 0x80U;
+    if (const auto face = begins_one ? faces.find(character++) : faces.end(); face != faces.end()) {
+      text += closing;
+      closing.clear();
+      for (std::size_t bit = 0; bit < kFaceTags.size(); ++bit) {
+        if ((face->second >> bit & 1U) == 0) continue;
+        text += fmt::format("<{}>", kFaceTags[bit]);
+        closing.insert(0, fmt::format("</{}>", kFaceTags[bit]));
+      }
+    }
+    if (byte == '<' || byte == '&') {
+      text += byte == '<' ? "&lt;" : "&amp;";
+    } else if (byte != '\0') {
+      text += byte;
+    }
+  }
+  return text + closing;
+}
 
 // Each sample is a document, with times from the start of the track. A cue that lasts into the
 // next sample is repeated there.
@@ -156,7 +156,7 @@ Cues read_timed_text(const Source& source, const Track& track, const fs::path& s
     const Span span{std::max(packet.shown_at, 0.0), packet.shown_at + std::max(packet.length, 0.0)};
     if (sample.empty() || span.end <= 0 || span.begin >= cut_at) continue;
     try {
-      std::string text = cue_text(sample);
+      std::string text = timed_cue_text(sample);
       if (text.empty()) continue;
       cues.push_back(
           {std::llround(span.begin * 1000), std::llround(span.end * 1000), std::move(text)});

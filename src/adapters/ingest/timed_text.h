@@ -10,7 +10,10 @@ namespace convoy::media {
 Cues read_timed_text(const Source& source, const Track& track, const std::filesystem::path& scratch,
                      Warnings& warnings);
 
-// The same for a track of TTML, but it throws at any fault.
+// Of one of its samples. Throws if that is damaged.
+std::string timed_cue_text(std::string_view sample);
+
+// As read_timed_text, for a track of TTML, but it throws at any fault.
 Cues read_ttml_track(const Source& source, const Track& track, const std::filesystem::path& scratch,
                      Warnings& warnings);
 
