@@ -1,7 +1,7 @@
 # An outdated ledger brought an erased student back
 
 **State:** fixed where etcd outlives the store
-**Cost:** `erase`, `sign-out`, `backup` and `restore` each call etcd, and wait up to two seconds for each member that is silent
+**Cost:** `erase`, `sign-out`, `backup` and `restore` each need etcd, and fail after 10 s without it. All but `restore` do their work first
 
 Shown by an independent tester (a model). The ledger is copied with a backup, a student is erased, and the store and the ledger are lost. The copies brought her back.
 
@@ -12,7 +12,9 @@ A single note would not do: the first nightly backup of the new, empty store wou
 
 **Test.** `StoreCommands.AnOutdatedCopyOfTheLedgerIsRefusedUntilItsOwnStoreHasMendedIt`.
 
-**What is left** has no fix: if etcd is lost too, nothing remains that knew of the erasure. `KnownBug.AnOutdatedLedgerRevivesAStudentIfNothingElseIsLeft` shows it.
-If etcd only does not answer, `restore` says so and goes on, because the store must be able to return without it.
+**Without etcd.** At first every command only warned if etcd did not answer, as a reviewer (a model) pointed out. So `erase` exited 0 with nothing noted, `backup` passed a ledger that it had not checked, and `restore` took any copy.
+Each now fails, and `--without-ledger` lets a store return before etcd does. `StoreCommands.WithoutEtcdNoCommandVouchesForTheLedger` fails without that.
 
-A reviewer (a model) adds that `erase` only warns if etcd is away. Until the next backup, nothing then notes that erasure.
+**What is left** has no fix: if etcd's data is lost too, nothing remains that knew of the erasure. `KnownBug.AnOutdatedLedgerRevivesAStudentIfNothingElseIsLeft` shows it.
+To refuse every restore that etcd has no note of would refuse each backup of 0.5.0, and each recovery of a single machine, while the operator would know no more than the command.
+Edges could hold the marks, as they hold sign-outs, but in the usual loss of all three, that of one machine, they are gone too.

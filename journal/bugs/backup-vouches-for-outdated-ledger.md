@@ -1,7 +1,7 @@
 # A backup made an outdated ledger pass
 
 **State:** fixed
-**Cost:** etcd's note grows by 40 bytes for each student who is erased or signed out, in each store that used the ledger. By that count, etcd's default limit of 1.5 MiB takes about 39,000. Past it, commands warn that they could not note the ledger
+**Cost:** etcd's note grows by 40 bytes for each student who is erased or signed out, in each store that used the ledger. At first [that filled etcd](erasures-fill-etcd.md)
 
 An independent tester (a model) found it. A shard was lost, and an older copy replaced the ledger. `restore` refused the copy, but took it after the next backup, and six of eight erased students were back.
 

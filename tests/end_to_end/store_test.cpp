@@ -5,6 +5,8 @@
 
 #include "adapters/backups/backup_file.h"
 #include "adapters/backups/rotation.h"
+#include "adapters/net/event_loop.h"
+#include "app/commands/ledger_file.h"
 #include "end_to_end/harness.h"
 #include "protocol/positions/entry.h"
 
@@ -27,6 +29,16 @@ class StoreCommands : public ClusterTest {
   void destroy(const std::string& name) {
     cluster_.stop(name);
     std::filesystem::remove_all(cluster_.config().nodes.at(name).data);
+  }
+
+  // `change` gets each replica's folder, and a place for a copy.
+  void with_store_stopped(const auto& change) {
+    for (const std::string& name : cluster_.probe().names("store")) {
+      cluster_.inject(name, SIGKILL);
+      cluster_.stop(name);
+      change(cluster_.config().nodes.at(name).data, folder_.path() / ("old-" + name));
+    }
+    cluster_.start_all();
   }
 
   // As an earlier release wrote it, with no issuer. Student 17 is at frame 1111.
@@ -206,14 +218,6 @@ TEST_F(StoreCommands, ABackupOfAStoreThatLostAnErasureDoesNotVouchForAnOutdatedL
     words.insert(words.end(), {"--ledger", in("kept")});
     return convoy(words);
   };
-  const auto with_store_stopped = [&](const auto& change) {
-    for (const std::string& name : cluster_.probe().names("store")) {
-      cluster_.inject(name, SIGKILL);
-      cluster_.stop(name);
-      change(cluster_.config().nodes.at(name).data, in("old-" + name));
-    }
-    cluster_.start_all();
-  };
   ASSERT_EQ(positions({"backup", in("monday")}).exit_code, 0);
   fs::copy(in("kept"), in("copy"));
   with_store_stopped([](const fs::path& disk, const fs::path& old) {
@@ -234,6 +238,76 @@ TEST_F(StoreCommands, ABackupOfAStoreThatLostAnErasureDoesNotVouchForAnOutdatedL
   ASSERT_EQ(positions({"erase", "nobody", "--issuer", "none", "--new-ledger"}).exit_code, 0);
   EXPECT_EQ(positions({"backup", in("wednesday")}).exit_code, 0);
   EXPECT_EQ(positions({"restore", in("wednesday")}).exit_code, 0);
+}
+
+TEST_F(StoreCommands, ALaterStoreThatLostAnErasureDoesNotVouchForAnOutdatedLedger) {
+  namespace fs = std::filesystem;
+  const auto in = [&](const std::string& name) { return (folder_.path() / name).string(); };
+  const std::vector<std::string> replicas = cluster_.probe().names("store");
+  operate({"positions", "backup", in("monday"), "--ledger", in("kept")});
+  for (const std::string& name : replicas) destroy(name);
+  cluster_.start_all();
+  operate({"positions", "restore", in("monday"), "--ledger", in("kept")});
+  for (const char* copy : {"second", "third"}) fs::copy(in("kept"), in(copy));
+  with_store_stopped([](const fs::path& disk, const fs::path& old) {
+    fs::copy(disk, old, fs::copy_options::recursive);
+  });
+  operate({"positions", "erase", "student1", "--issuer", "none", "--ledger", in("kept")});
+  operate({"positions", "restore", in("monday"), "--ledger", in("second")});
+
+  with_store_stopped([](const fs::path& disk, const fs::path& old) {
+    fs::remove_all(disk);
+    fs::rename(old, disk);
+  });
+  EXPECT_THAT(convoy({"positions", "--config", cluster_.config_file(), "restore", in("monday"),
+                      "--ledger", in("third")})
+                  .errors,
+              ::testing::HasSubstr("is an outdated copy"));
+}
+
+TEST_F(StoreCommands, WithoutEtcdNoCommandVouchesForTheLedger) {
+  const std::string backup = folder_.path() / "backup";
+  operate({"positions", "backup", backup});
+  cluster_.stop("etcd-1");
+  std::vector<std::pair<std::unique_ptr<local::Process>, int>> commands;
+  const auto expect_exit = [&](int code, std::vector<std::string> words) {
+    words.insert(words.begin(), CONVOY_PROGRAM);
+    words.insert(words.end(), {"--config", cluster_.config_file()});
+    const auto log = folder_.path() / (std::to_string(commands.size()) + ".log");
+    commands.emplace_back(std::make_unique<local::Process>(words, log), code);
+  };
+  expect_exit(2, {"positions", "erase", "student1", "--issuer", "none"});
+  expect_exit(2, {"sign-out", "student2"});
+  expect_exit(3, {"positions", "backup", folder_.path() / "second"});
+  expect_exit(2, {"positions", "restore", backup});
+  for (const auto& [command, code] : commands) EXPECT_EQ(command->wait(), code);
+
+  operate({"positions", "restore", backup, "--without-ledger"});
+  EXPECT_THAT(operate({"positions", "get", "student1", "7"}), ::testing::HasSubstr("no saved"));
+}
+
+TEST_F(StoreCommands, AnErasureWritesToEtcdOnlyWhatIsNew) {
+  const std::filesystem::path path = folder_.path() / "ledger";
+  const auto erase = [&](const std::string& student) {
+    operate({"positions", "erase", student, "--issuer", "none", "--ledger", path});
+  };
+  const auto bytes_written = [&] {
+    const std::string name = "\netcd_network_client_grpc_received_bytes_total ";
+    const auto metrics = net::fetch_blocking(
+        {.url = "http://" + cluster_.config().cluster.etcd[0] + "/metrics", .timeout = 60s});
+    const std::string& text = metrics.response.value().body;
+    return std::stod(text.substr(text.find(name) + name.size()));
+  };
+  erase("student1");
+  store::Erasures leavers;
+  for (int each = 0; each < 50'000; ++each)
+    leavers[store::erasure_key("leaver" + std::to_string(each)).student] = 1'700'000'000'000'000;
+  store::open_ledger(path).add(leavers, {});
+  erase("student2");
+  const double before = bytes_written();
+  EXPECT_GT(before, 1'000'000) << "all are noted";
+  erase("student3");
+  EXPECT_LT(bytes_written() - before, 100'000);
 }
 
 TEST_F(StoreCommands, ABackupIntoAFolderRotatesOnlyItsOwnStoresAndIsReported) {

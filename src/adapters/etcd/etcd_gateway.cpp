@@ -20,6 +20,7 @@ using nlohmann::json;
 
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kSurveyPeriod = 2s;
+constexpr int kKeysOfAPage = 500;
 
 struct Stored {
   std::string value;
@@ -52,14 +53,18 @@ class Seal {
   std::string key_;
 };
 
+std::string read_bytes(const json& entry, const char* field) {
+  std::string bytes;
+  if (!absl::Base64Unescape(entry.value(field, ""), &bytes))
+    throw std::invalid_argument(fmt::format("a {} is not base64", field));
+  return bytes;
+}
+
 Stored read_range(const json& range, const Seal& seal) {
   Stored stored;
   if (!range.contains("kvs")) return stored;
   const json& entry = range.at("kvs").at(0);
-  if (!absl::Base64Unescape(entry.value("value", ""), &stored.value)) {
-    throw std::invalid_argument("a value is not base64");
-  }
-  stored.value = seal.open(stored.value);
+  stored.value = seal.open(read_bytes(entry, "value"));
   stored.lease = std::stoll(entry.value("lease", "0"));
   stored.revision = entry.at("mod_revision");
   return stored;
@@ -229,6 +234,22 @@ void EtcdGateway::get(const std::string& key, Reply<std::string> reply) {
       "/v3/kv/range", {{"key", absl::Base64Escape(key)}},
       [seal = Seal(seal_key_, key)](const json& answer) { return read_range(answer, seal).value; },
       std::move(reply));
+}
+
+void EtcdGateway::list(const std::string& first, const std::string& end, Reply<Page> reply) {
+  const auto read = [this](const json& answer) {
+    Page page;
+    for (const json& entry : answer.value("kvs", json::array())) {
+      const std::string key = read_bytes(entry, "key");
+      page[key] = Seal(seal_key_, key).open(read_bytes(entry, "value"));
+    }
+    return page;
+  };
+  call<Page>("/v3/kv/range",
+             {{"key", absl::Base64Escape(first)},
+              {"range_end", absl::Base64Escape(end)},
+              {"limit", kKeysOfAPage}},
+             read, std::move(reply));
 }
 
 void EtcdGateway::put(const std::string& key, const std::string& value, Reply<bool> reply) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <vector>
 
@@ -29,6 +30,10 @@ class EtcdGateway : public Etcd {
              Reply<std::string> reply) override;
   void get(const std::string& key, Reply<std::string> reply) override;
   void put(const std::string& key, const std::string& value, Reply<bool> reply) override;
+
+  // Some of the keys from `first` until before `end`, with their values. Empty if none is left.
+  using Page = std::map<std::string, std::string>;
+  void list(const std::string& first, const std::string& end, Reply<Page> reply);
 
  private:
   struct Endpoint {

@@ -1,1 +1,1 @@
-convoy_library(commands convoy_auth convoy_backups convoy_cli convoy_config convoy_core convoy_etcd convoy_ingest convoy_media convoy_net convoy_positions convoy_routing convoy_store convoy_uploads convoy_viewings)
+convoy_library(commands convoy_auth convoy_backups convoy_cli convoy_config convoy_core convoy_crypto convoy_etcd convoy_ingest convoy_media convoy_net convoy_positions convoy_routing convoy_store convoy_uploads convoy_viewings)

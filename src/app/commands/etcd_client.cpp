@@ -1,5 +1,7 @@
 #include "app/commands/etcd_client.h"
 
+#include <thread>
+
 #include "adapters/auth/key_folder.h"
 
 namespace convoy {
@@ -19,7 +21,9 @@ EtcdClient::EtcdClient(const Config& config)
 
 template <typename Value>
 Value EtcdClient::await(const std::function<void(Etcd::Reply<Value>)>& call) {
-  for (std::size_t tried = 0; tried < members_; ++tried) {
+  const Time deadline = net::EventLoop::now() + 10s;
+  for (std::size_t tried = 0; tried < members_ || net::EventLoop::now() < deadline; ++tried) {
+    if (tried >= members_) std::this_thread::sleep_for(200ms);
     std::optional<Value> answer;
     loop_.post([&] {
       call([&](std::optional<Value> value) {
@@ -33,8 +37,15 @@ Value EtcdClient::await(const std::function<void(Etcd::Reply<Value>)>& call) {
   throw std::runtime_error(gateway_.trouble());
 }
 
-std::string EtcdClient::get(const std::string& key) {
-  return await<std::string>([&](auto reply) { gateway_.get(key, reply); });
+std::map<std::string, std::string> EtcdClient::list(const std::string& folder) {
+  const std::string end = folder + static_cast<char>('/' + 1);
+  EtcdGateway::Page all;
+  for (;;) {
+    const std::string first = all.empty() ? folder + '/' : all.rbegin()->first + '\0';
+    auto page = await<EtcdGateway::Page>([&](auto reply) { gateway_.list(first, end, reply); });
+    if (page.empty()) return all;
+    all.merge(page);
+  }
 }
 
 void EtcdClient::put(const std::string& key, const std::string& value) {

@@ -8,13 +8,14 @@ namespace convoy {
 // Null if etcd speaks plain HTTP.
 net::Tls make_etcd_tls(const Config::Etcd& etcd);
 
-// For commands. Each call waits, and throws std::runtime_error if no member answers.
+// For commands. Each call waits, and throws std::runtime_error if no member answers in 10 s.
 class EtcdClient {
  public:
   // The config must name a member.
   explicit EtcdClient(const Config& config);
 
-  std::string get(const std::string& key);
+  // The keys that begin with the folder's name and a slash, and their values.
+  std::map<std::string, std::string> list(const std::string& folder);
   void put(const std::string& key, const std::string& value);
 
  private:

@@ -26,10 +26,13 @@ std::string read_whole_lines(const fs::path& path) {
       path.string()));
 }
 
-// Or a ledger that was begun with sudo would be shut to the user who makes the nightly backups.
+// Or a ledger that was begun or put back with sudo would be shut to the user who makes the nightly
+// backups.
 void give_to_owner_of_folder(const fs::path& path) {
+  struct stat file {};
   struct stat folder {};
-  if (::geteuid() != 0 || ::stat(path.parent_path().c_str(), &folder) != 0 || folder.st_uid == 0)
+  if (::geteuid() != 0 || ::stat(path.c_str(), &file) != 0 || file.st_uid != 0 ||
+      ::stat(path.parent_path().c_str(), &folder) != 0 || folder.st_uid == 0)
     return;
   if (::lchown(path.c_str(), folder.st_uid, folder.st_gid) != 0)
     throw std::system_error(errno, std::generic_category(), "cannot hand over " + path.string());
@@ -40,10 +43,8 @@ void append(const fs::path& path, const std::string& lines) {
   file.lock(LOCK_EX);
   const std::string text = read_whole_lines(path);
   // Whoever can guess an id can tell from it that the student was erased.
-  if (text.empty()) {
-    fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write);
-    give_to_owner_of_folder(fs::canonical(path));
-  }
+  if (text.empty()) fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write);
+  give_to_owner_of_folder(fs::canonical(path));
   try {
     file.append(text.empty() || text.ends_with('\n') ? lines : '\n' + lines);
   } catch (const std::exception&) {

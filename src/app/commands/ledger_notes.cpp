@@ -1,81 +1,151 @@
 #include "app/commands/ledger_notes.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <random>
 
+#include "adapters/crypto/crypto.h"
 #include "app/commands/etcd_client.h"
 #include "app/commands/ledger_file.h"
-#include "base/core/file.h"
+#include "app/commands/store_console.h"
 
 namespace convoy::store {
 namespace {
 
-constexpr const char* kKey = "/convoy/v1/ledger";
+constexpr const char* kFolder = "/convoy/v1/ledger";
+constexpr std::size_t kMostMarksOfANote = 500;
 
 // The time of each student's latest erasure, and of their latest sign-out, under a hash.
 using Marks = std::map<std::uint64_t, WallTime>;
-using Note = std::pair<std::uint64_t, Marks>;
 
-// The oldest store comes first.
-std::vector<Note> read_notes(EtcdClient& etcd) {
-  const std::string text = etcd.get(kKey);
-  return text.empty() ? std::vector<Note>() : nlohmann::json::parse(text).get<std::vector<Note>>();
+Marks marks_of(const Fact& sign_outs, const Erasures& erasures) {
+  Marks marks = sign_outs.entries;
+  for (const auto& [student, time] : erasures) marks[name_of(student).first] = time;
+  return marks;
 }
 
 Marks marks_of(const Ledger& ledger) {
-  Marks marks = ledger.sign_outs().entries;
-  for (const auto& [student, time] : ledger.erasures_under({}))
-    marks[name_of(student).first] = time;
-  return marks;
+  return marks_of(ledger.sign_outs(), ledger.erasures_under({}));
 }
 
-Marks latest_of(Marks marks, const Marks& others) {
-  for (const auto& [hash, time] : others) marks[hash] = std::max(marks[hash], time);
-  return marks;
+Marks lacking_in(const Marks& held, Marks wanted) {
+  std::erase_if(wanted, [&](const auto& mark) {
+    const auto found = held.find(mark.first);
+    return found != held.end() && found->second >= mark.second;
+  });
+  return wanted;
+}
+
+// etcd keeps each value that a key ever had, so a note is never rewritten, and has only new marks.
+// It is encrypted, or whoever reaches etcd could tell that a guessed id was erased.
+class Notes {
+ public:
+  using OfStore = std::pair<std::uint64_t, Marks>;
+
+  explicit Notes(const Config& config)
+      : etcd_(config),
+        key_(crypto::hmac_sha256(
+            auth::read_cluster_secret(auth::KeyFolder{config.keys.folder}.cluster_secret()),
+            "ledger")) {
+    for (const auto& [name, value] : etcd_.list(kFolder)) {
+      const auto text = crypto::decrypt(key_, value);
+      if (!text) continue;
+      const auto [number, store, afresh, marks] = nlohmann::json::parse(*text).get<Note>();
+      next_ = number + 1;
+      Marks& all = find(store) != stores.end() ? find(store)->second
+                                               : stores.emplace_back(store, Marks()).second;
+      if (afresh) all.clear();
+      for (const auto& [hash, time] : marks) all[hash] = std::max(all[hash], time);
+    }
+  }
+
+  std::vector<OfStore>::iterator find(std::uint64_t store) {
+    return std::ranges::find(stores, store, &OfStore::first);
+  }
+
+  // `afresh` voids the store's earlier marks.
+  void add(std::uint64_t store, bool afresh, Marks marks) {
+    do {
+      Marks some;
+      while (!marks.empty() && some.size() < kMostMarksOfANote)
+        some.insert(marks.extract(marks.begin()));
+      const nlohmann::json note = Note{next_, store, std::exchange(afresh, false), some};
+      etcd_.put(fmt::format("{}/{:012}-{:08x}", kFolder, next_++, std::random_device()()),
+                crypto::encrypt(key_, note.dump()));
+    } while (!marks.empty());
+  }
+
+  std::vector<OfStore> stores;  // As they were read. The oldest comes first.
+
+ private:
+  using Note = std::tuple<std::uint64_t, std::uint64_t, bool, Marks>;
+
+  EtcdClient etcd_;
+  std::string key_;
+  std::uint64_t next_ = 0;
+};
+
+Marks marks_in_store(const Config& config) {
+  Console console(config);
+  Findings found;
+  const auto take = [&](const std::string& entries) {
+    for (const Entry& entry : unpack_trusted(entries)) found.add(entry);
+    return Task<>();
+  };
+  const auto read = [&]() -> Session::Command {
+    co_await console.session().find_layout();
+    co_await read_ranges(console.session(), std::vector(1, all_keys()),
+                         "looking for the erasures that the ledger lacks", take);
+    co_return "";
+  };
+  console.run(read());
+  return marks_of(found.sign_outs, found.erasures);
+}
+
+std::vector<Notes::OfStore> noted_since(const Config& config, std::uint64_t store) try {
+  Notes notes(config);
+  if (const auto own = notes.find(store); own != notes.stores.end()) {
+    notes.stores.erase(notes.stores.begin(), own);
+  } else {
+    std::cerr << "check the ledger's date, as etcd has no note of this backup's store\n";
+  }
+  return std::move(notes.stores);
+} catch (const std::exception& error) {
+  throw std::runtime_error(fmt::format(
+      "the ledger cannot be told from an older copy, as {}. Start etcd, or check the ledger's date "
+      "and pass --without-ledger, which still heeds it",
+      error.what()));
 }
 
 }  // namespace
 
 bool note_ledger(const Config& config, const std::filesystem::path& path, std::uint64_t store,
-                 bool replaces_lost) try {
+                 bool replaces_lost) {
   if (config.cluster.etcd.empty()) return true;
-  // Or this note could overwrite that of a later line.
-  const File file(path, O_RDONLY);
-  file.lock(LOCK_SH);
+  // First, or another command's erasure meanwhile would make the ledger look outdated.
+  Notes notes(config);
   const Marks held = marks_of(open_ledger(path));
-  EtcdClient etcd(config);
-  std::vector<Note> notes = read_notes(etcd);
-  auto note = std::ranges::find(notes, store, &Note::first);
-  if (note == notes.end()) note = notes.insert(note, {store, {}});
-  note->second = replaces_lost ? held : latest_of(held, note->second);
-  etcd.put(kKey, nlohmann::json(notes).dump());
-  return note->second == held;
-} catch (const std::exception& error) {
-  std::cerr << "until the next backup, a restore cannot tell this ledger from an older copy: "
-            << error.what() << '\n';
-  return true;
+  const auto noted = notes.find(store);
+  if (replaces_lost || noted == notes.stores.end()) {
+    notes.add(store, replaces_lost, held);
+    return true;
+  }
+  if (Marks news = lacking_in(noted->second, held); !news.empty())
+    notes.add(store, false, std::move(news));
+  return lacking_in(held, noted->second).empty();
 }
 
-void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up,
-                            std::uint64_t present) {
+void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up) {
   if (config.cluster.etcd.empty()) return;
-  std::vector<Note> notes;
-  try {
-    EtcdClient etcd(config);
-    notes = read_notes(etcd);
-  } catch (const std::exception& error) {
-    std::cerr << "check the ledger's date, as nothing shows that it is the latest copy: "
-              << error.what() << '\n';
-  }
-  const auto own = std::ranges::find(notes, backed_up, &Note::first);
-  if (own != notes.end()) notes.erase(notes.begin(), own);
   const Marks held = marks_of(ledger);
-  for (const auto& [store, marks] : notes) {
-    if ((store == present && store != backed_up) || latest_of(held, marks) == held) continue;
+  for (const auto& [store, marks] : noted_since(config, backed_up)) {
+    Marks lacking = lacking_in(held, marks);
+    // It may have begun a ledger of its own.
+    if (!lacking.empty() && store != backed_up && store == find_layout(config).store)
+      lacking = lacking_in(marks_in_store(config), std::move(lacking));
+    if (lacking.empty()) continue;
     throw std::runtime_error(fmt::format(
         "the ledger {} is an outdated copy, which lacks an erasure or a sign-out. Name the latest "
         "with --ledger FILE. If its store is intact, `backup` brings it up to date. Otherwise pass "

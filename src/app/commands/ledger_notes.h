@@ -6,8 +6,8 @@
 #include "roles/store/ledger.h"
 
 // Only something that outlives both a store and its ledger can show a copy of that ledger to be
-// outdated. So etcd has a note for each store, with a mark for each erasure and sign-out. No
-// command fails for want of etcd, but each says so.
+// outdated. So etcd has a mark for each erasure and sign-out in each store. Both functions throw
+// std::runtime_error if it does not answer.
 
 namespace convoy::store {
 
@@ -15,9 +15,8 @@ namespace convoy::store {
 // before. That stays noted, unless the operator has just given the earlier ledger up for lost.
 bool note_ledger(const Config& config, const std::filesystem::path& path, std::uint64_t store,
                  bool replaces_lost = false);
-// Throws std::runtime_error if it lacks a line that was noted in that store or a later one, and
-// that the `present` store cannot be trusted to know.
-void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up,
-                            std::uint64_t present);
+// Throws if it lacks a line that was noted in that store or a later one, unless the present store
+// is another, and has that erasure or sign-out itself.
+void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up);
 
 }  // namespace convoy::store

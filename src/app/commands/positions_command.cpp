@@ -95,12 +95,11 @@ struct LedgerOptions {
   std::string trouble;  // Why a backup could not use it.
 };
 
-// The store's part of a command stands, and is shown, though no studio answers.
+// The store's part of a command stands, and is shown, though a studio or etcd does not answer.
 [[noreturn]] void fail_after(const std::string& done, const char* undone,
                              const std::exception& why) {
   std::cout << done << '\n';
-  throw std::runtime_error(
-      fmt::format("the summaries of viewings are {}, as {}. Run this again", undone, why.what()));
+  throw std::runtime_error(fmt::format("{}, as {}. Run this again", undone, why.what()));
 }
 
 std::string export_data(Console& console, const Config& config, const std::string& issuer,
@@ -113,7 +112,7 @@ std::string export_data(Console& console, const Config& config, const std::strin
     if (auto found = find_viewings(config, issuer, id); !found.empty())
       all["viewings"] = std::move(found);
   } catch (const std::exception& error) {
-    fail_after(places, "left out", error);
+    fail_after(places, "the summaries of viewings are left out", error);
   }
   return all.dump(2);
 }
@@ -124,13 +123,32 @@ std::string erase_data(Console& console, const Config& config, const std::string
   const bool replaces_lost = options.lost && !ledger.covers(find_layout(config).store, 0);
   std::string message =
       console.run(erase_student(console.session(), student, ledger, options.lost));
-  note_ledger(config, options.path, console.session().layout().store, replaces_lost);
+  std::optional<std::runtime_error> unnoted;
+  try {
+    note_ledger(config, options.path, console.session().layout().store, replaces_lost);
+  } catch (const std::exception& error) {
+    unnoted.emplace(error.what());
+  }
   try {
     erase_viewings(config, issuer, StudentId(without_prefix(student.stored_id)));
   } catch (const std::exception& error) {
-    fail_after(message, "not erased", error);
+    fail_after(message, "the summaries of viewings are not erased", error);
   }
+  if (unnoted) fail_after(message, "an older copy of the ledger could undo that", *unnoted);
   return message;
+}
+
+// Empty if nothing is wrong with it.
+std::string note_for_backup(const Config& config, const std::filesystem::path& ledger,
+                            std::uint64_t store) try {
+  if (note_ledger(config, ledger, store)) return {};
+  return fmt::format(
+      "{} is an outdated copy, and the store could not give it all that it lacks. Put the latest "
+      "there, or erase and sign out those students again. Failing that, move it away, and begin "
+      "another with `erase --new-ledger`",
+      ledger.string());
+} catch (const std::exception& error) {
+  return fmt::format("it cannot be told from an older copy, as {}", error.what());
 }
 
 std::string write_backup(Console& console, const Config& config, const std::string& path,
@@ -149,12 +167,8 @@ std::string write_backup(Console& console, const Config& config, const std::stri
   if (!summary.ledger_lines) {
     if (options.trouble.empty())
       options.trouble = fmt::format("it is not at {}", options.path.string());
-  } else if (!note_ledger(config, options.path, console.session().layout().store)) {
-    options.trouble = fmt::format(
-        "{} is an outdated copy, and the store could not give it all that it lacks. Put the latest "
-        "there, or erase and sign out those students again. Failing that, move it away, and begin "
-        "another with `erase --new-ledger`",
-        options.path.string());
+  } else {
+    options.trouble = note_for_backup(config, options.path, console.session().layout().store);
   }
   if (path != kStandardStream) return message;
   std::cerr << message << '\n';
@@ -205,7 +219,7 @@ std::string restore(Console& console, const Config& config, const std::string& p
   BackupFileReader file(path, [&](std::string_view entries) { summary.add(entries); });
   Ledger ledger = open_ledger(options.path);
   if (!options.lost && summary.store && ledger.covers(*summary.store, summary.ledger_since))
-    require_current_ledger(config, ledger, *summary.store, find_layout(config).store);
+    require_current_ledger(config, ledger, *summary.store);
   if (!summary.first_issuer) {
     summary.first_issuer = issuer_of_unmarked_backup(config, issuer);
   } else if (!issuer.empty()) {

@@ -43,7 +43,14 @@ Command::Action define(CLI::App& app) {
     const std::string to_do =
         console.run(sign_out_for_good(console.session(), auth::name_of_student(*student), ledger));
     std::cerr << to_do;
-    if (to_do.empty()) note_ledger(settings, ledger, console.session().layout().store);
+    try {
+      if (to_do.empty()) note_ledger(settings, ledger, console.session().layout().store);
+    } catch (const std::exception& error) {
+      throw std::runtime_error(fmt::format(
+          "the student is signed out, but an older copy of the ledger could undo that, as {}. Run "
+          "this again, or make a backup",
+          error.what()));
+    }
     // A platform gives `iat` in whole seconds, so its tokens of this second are void too.
     std::this_thread::sleep_for(1s);
     std::cout << fmt::format(

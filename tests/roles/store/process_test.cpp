@@ -229,6 +229,11 @@ TEST_F(StoreProcesses, ALedgerThatRootBeginsBelongsToTheOwnerOfItsFolder) {
   struct stat ledger {};
   ASSERT_EQ(::stat((backups / "ledger").c_str(), &ledger), 0);
   EXPECT_EQ(ledger.st_uid, kNobody);
+
+  ASSERT_EQ(::chown((backups / "ledger").c_str(), 0, 0), 0) << "as when root puts a copy back";
+  positions({"erase", "ada", "--issuer", "none", "--ledger", backups / "ledger"});
+  ASSERT_EQ(::stat((backups / "ledger").c_str(), &ledger), 0);
+  EXPECT_EQ(ledger.st_uid, kNobody);
 }
 
 TEST_F(StoreProcesses, ACommandFailsIfItsOutputCannotBeWritten) {
