@@ -143,6 +143,55 @@ TEST_F(SignIns, AfterARestoreANewLinkOpensWhateverItsDate) {
       << "the store's clocks are ahead of the platform's";
 }
 
+TEST_F(SignIns, TheEdgeThatOpenedALinkKeepsItSpentThroughTheLossOfTheStore) {
+  std::vector<std::string> links;
+  for (int each = 0; each < 30; ++each) {
+    links.push_back(token_for({"ada"}));
+    ASSERT_EQ(exchange(1, links.back(), "1").status, 200);
+  }
+  cluster_.stop("edge-1");
+  kill("edge");
+  kill("store", true);
+  cluster_.launch({"edge-1"});
+  wait_until("it answers", [&] { return ask(edge(1), "/v1/map", "").status != 0; });
+  EXPECT_THAT(Watcher(edge(1), links[0]).last_word(), HasSubstr("has been used"))
+      << "with no store";
+
+  cluster_.start_all();
+  EXPECT_EQ(exchange(1, links[1], "2").status, 401);
+  wait_until("the other edge hears of each", [&] {
+    return std::ranges::all_of(links, [&](const std::string& link) {
+      return ask(edge(2), "/v1/lectures", link).status == 401;
+    });
+  });
+  EXPECT_EQ(exchange(2, links[2], "2").status, 401);
+  EXPECT_EQ(exchange(2, token_for({"ada"}), "1").status, 200);
+}
+
+using KnownBug = SignIns;
+
+TEST_F(KnownBug, ALinkOpensAgainIfTheStoreAndItsEdgesDiskAreLost) {
+  const std::string link = token_for({"ada"});
+  ASSERT_EQ(exchange(1, link, "1").status, 200);
+  ASSERT_EQ(exchange(1, link, "2").status, 401);
+  kill("edge", true);
+  kill("store", true);
+  cluster_.start_all();
+  EXPECT_EQ(exchange(1, link, "2").status, 200) << "it is mended";
+  EXPECT_EQ(exchange(2, link, "3").status, 401);
+}
+
+TEST_F(KnownBug, AnEdgeThatReachesNoReplicaServesALinkThatWasSpentAtAnother) {
+  const std::string link = token_for({"ada"});
+  ASSERT_EQ(exchange(1, link, "1").status, 200);
+  kill("store");
+  Watcher watcher(edge(2), link);
+  EXPECT_TRUE(watcher.plays_on()) << "it is mended";
+  EXPECT_NE(ask(edge(2), "/v1/sign-in", link, "2").status, 200);
+  cluster_.launch(cluster_.probe().names("store"));
+  EXPECT_THAT(watcher.last_word(), HasSubstr("has been used"));
+}
+
 TEST_F(SignIns, WithoutAQuorumALinkWaitsAndPlaybackGoesOn) {
   const std::string sign_in = exchange(1, token_for({"ada"}), "1").body;
   const std::string link = token_for({"bob"});

@@ -23,7 +23,8 @@ Doorkeeper::Doorkeeper(const Context& context, PositionStore& store, Edge& edge)
     : tokens_(context.tokens),
       store_(store),
       edge_(edge),
-      sign_outs_(context, store_, [this] { reviewed_.reset(); }) {}
+      sign_outs_(context, store_, [this] { reviewed_.reset(); }),
+      used_links_(context.addresses.data, store_) {}
 
 void Doorkeeper::serve(const net::HttpRequest& request, const net::HttpReply& reply,
                        const net::HttpHandler& next) {
@@ -44,6 +45,7 @@ void Doorkeeper::serve(const net::HttpRequest& request, const net::HttpReply& re
 }
 
 TokenVerdict Doorkeeper::judge(std::string_view token) {
+  recall(auth::name_of_link(token));
   TokenVerdict verdict = tokens_.judge_viewer(token);
   if (const auto* grant = std::get_if<Grant>(&verdict))
     look_up(net::EventLoop::now(), grant->proof);
@@ -62,20 +64,28 @@ void Doorkeeper::exchange(const net::HttpRequest& request, const net::HttpReply&
   const std::uint64_t link = grant->proof.link;
   // Two that reach the store together would only hold each other up.
   if (!exchanging_.insert(link).second) return reply(cannot_exchange());
-  store::use_link(
-      net::EventLoop::now(), store_, link, grant->proof.expiry_s, *attempt,
-      [this, reply, link, token = std::string(request.bearer_token())](std::optional<bool> first) {
-        exchanging_.erase(link);
-        if (!first) return reply(cannot_exchange());
-        tokens_.note_used_link(link);
-        if (*first) {
-          return reply({.content_type = "text/plain",
-                        .body = tokens_.seal(token),
-                        .headers = {{"Cache-Control", "no-store"}}});
-        }
-        tokens_.note_refusal(auth::fault::kUsedLink, "a link", token);
-        reply(refuse_token(auth::fault::kUsedLink));
-      });
+  const std::uint64_t expiry_s = grant->proof.expiry_s;
+  const auto conclude = [this, reply, link, expiry_s,
+                         token = std::string(request.bearer_token())](std::optional<bool> first) {
+    exchanging_.erase(link);
+    if (!first) return reply(cannot_exchange());
+    tokens_.note_used_link(link);
+    used_links_.add(link, expiry_s);
+    if (*first) {
+      return reply({.content_type = "text/plain",
+                    .body = tokens_.seal(token),
+                    .headers = {{"Cache-Control", "no-store"}}});
+    }
+    tokens_.note_refusal(auth::fault::kUsedLink, "a link", token);
+    reply(refuse_token(auth::fault::kUsedLink));
+  };
+  used_links_.make_known(net::EventLoop::now(), link, [=, this](Time now, bool known) {
+    known ? store::use_link(now, store_, link, expiry_s, *attempt, conclude) : conclude({});
+  });
+}
+
+void Doorkeeper::recall(std::uint64_t link) {
+  if (used_links_.contains(link)) tokens_.note_used_link(link);
 }
 
 // The question leaves before any that the request itself puts to the store.
@@ -106,6 +116,8 @@ void Doorkeeper::look_up_again(Time now) {
 }
 
 void Doorkeeper::on_viewer(Time now, LinkId link, const Grant& grant) {
+  recall(grant.proof.link);
+  last_calls_.note(now, std::time(nullptr), grant.proof.expiry_s);
   // Another thread judged it, perhaps before the last review.
   if (tokens_.withdrawal(grant.proof)) reviewed_.reset();
   look_up(now, grant.proof);
@@ -114,8 +126,10 @@ void Doorkeeper::on_viewer(Time now, LinkId link, const Grant& grant) {
 
 void Doorkeeper::close_withdrawn(Time now) {
   reviewed_ = tokens_.revision();
-  edge_.close_withdrawn(now,
-                        [this](const Grant& grant) { return tokens_.withdrawal(grant.proof); });
+  edge_.close_withdrawn(now, [&](const Grant& grant) {
+    return last_calls_.is_over(now, grant.proof.expiry_s) ? auth::fault::kExpired
+                                                          : tokens_.withdrawal(grant.proof);
+  });
 }
 
 Time Doorkeeper::poll(Time now) {
@@ -124,8 +138,9 @@ Time Doorkeeper::poll(Time now) {
     tokens_.keys(now);
     if (reviewed_ != tokens_.revision()) reviewed_.reset();
     if (!unknown_.empty() && now >= next_look_up_) look_up_again(now);
+    last_calls_.close_overdue(now, [&] { close_withdrawn(now); });
   }
-  const Time next = std::min(next_look_, sign_outs_.poll(now));
+  const Time next = std::min({next_look_, sign_outs_.poll(now), used_links_.poll(now)});
   if (!reviewed_) close_withdrawn(now);
   return next;
 }

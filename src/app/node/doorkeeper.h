@@ -3,18 +3,20 @@
 #include <map>
 #include <set>
 
+#include "app/node/last_calls.h"
 #include "app/node/sign_out_follower.h"
+#include "app/node/used_links.h"
 #include "roles/edge/edge.h"
 #include "roles/store/sign_in_records.h"
 
 namespace convoy::node {
 
 // Stands between viewers and an edge (docs/security.md). It exchanges a link for a sign-in, once,
-// and closes the connections whose key, link or sign-in has been withdrawn.
+// and closes the connections whose key, link or sign-in has been withdrawn, or has long expired.
 //
 // Every token is judged at once, by what the edge knows. The edge holds all sign-outs. Used links
-// are too many for that, so it asks the store about a bare token while it already serves it,
-// and asks again until it knows.
+// are too many for that, so it holds those that were opened here. About any other bare token it
+// asks the store while it already serves it, and asks again until it knows.
 class Doorkeeper final : public ViewerLinkHandler, public Actor {
  public:
   // Add it as an actor before the store's client.
@@ -34,6 +36,7 @@ class Doorkeeper final : public ViewerLinkHandler, public Actor {
 
  private:
   void exchange(const net::HttpRequest& request, const net::HttpReply& reply);
+  void recall(std::uint64_t link);
   void look_up(Time now, const Proof& proof);
   void look_up_again(Time now);
   void close_withdrawn(Time now);
@@ -42,6 +45,8 @@ class Doorkeeper final : public ViewerLinkHandler, public Actor {
   PositionStore& store_;
   Edge& edge_;
   SignOutFollower sign_outs_;
+  UsedLinks used_links_;
+  LastCalls last_calls_;
   // By link: what waits for the store's answer.
   std::map<std::uint64_t, std::vector<std::function<void()>>> looking_up_;
   std::set<std::uint64_t> unknown_;  // The links of which the store could not say.

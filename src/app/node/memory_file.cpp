@@ -23,15 +23,29 @@ std::optional<std::string> KeptFile::read() const {
 }
 
 void KeptFile::write(std::string bytes) {
+  post([this, bytes = std::move(bytes)] {
+    const std::filesystem::path draft = path_.string() + ".new";
+    File file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+    file.append(bytes);
+    file.sync();
+    std::filesystem::rename(draft, path_);
+  });
+}
+
+void KeptFile::append(std::string bytes) {
+  post([this, bytes = std::move(bytes)] {
+    File file(path_, O_WRONLY | O_CREAT | O_APPEND);
+    file.append(bytes);
+    file.sync();
+  });
+}
+
+void KeptFile::post(std::function<void()> change) {
   if (path_.empty()) return;
-  boost::asio::post(writer_, [this, bytes = std::move(bytes)] {
+  boost::asio::post(writer_, [this, change = std::move(change)] {
     try {
       std::filesystem::create_directories(path_.parent_path());
-      const std::filesystem::path draft = path_.string() + ".new";
-      File file(draft, O_WRONLY | O_CREAT | O_TRUNC);
-      file.append(bytes);
-      file.sync();
-      std::filesystem::rename(draft, path_);
+      change();
       File(path_.parent_path(), O_RDONLY).sync();
     } catch (const std::exception& error) {
       spdlog::warn("a restart will not remember {}: {}", what_, error.what());

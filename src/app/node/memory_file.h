@@ -2,6 +2,7 @@
 
 #include <boost/asio/thread_pool.hpp>
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "protocol/routing/member_memory.h"
@@ -20,8 +21,12 @@ class KeptFile {
   // Throws if it is there and cannot be read.
   std::optional<std::string> read() const;
   void write(std::string bytes);
+  // A crash may keep only the first of them.
+  void append(std::string bytes);
 
  private:
+  void post(std::function<void()> change);
+
   std::filesystem::path path_;
   const char* what_;
   boost::asio::thread_pool writer_{1};

@@ -13,6 +13,9 @@ using enum PositionStore::Urgency;
 // No student's id has a control character.
 PositionKey key_of_link(std::uint64_t link) { return {fmt::format("\037link {:016x}", link)}; }
 
+// A day more, for the edges' clocks.
+Day last_day_of_link(std::uint64_t expiry_s) { return static_cast<Day>(expiry_s * 1s / 24h + 1); }
+
 // A link's fact holds how far each attempt has come in a race (journal/one-time-links.md). Everyone
 // moves the leader on, and one that is two steps ahead of all others has won.
 struct Race {
@@ -57,14 +60,28 @@ PositionKey key_of_sign_outs() { return {"\037sign-outs"}; }
 
 void use_link(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
               std::uint64_t attempt, std::function<void(std::optional<bool>)> done) {
-  // A day more, for the edges' clocks.
-  const Fact entry{{{attempt, Race::kStart + 1}}, static_cast<Day>(expiry_s * 1s / 24h + 1)};
+  const Fact entry{{{attempt, Race::kStart + 1}}, last_day_of_link(expiry_s)};
   // The read keeps late attempts out of the fact, and an outage from leaving a link half used.
   store.submit(now, {key_of_link(link)},
                [race = Race{store, key_of_link(link), attempt, std::move(done)}, entry](
                    Time then, const Result& held) mutable {
                  if (!held.quorum) return race.done(std::nullopt);
                  race.write(then, held.fact.value_or(entry));
+               });
+}
+
+void keep_link_used(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
+                    std::uint64_t attempt, std::function<void(Time, std::optional<bool>)> done) {
+  // No race that has begun meanwhile can catch up with that.
+  constexpr std::uint64_t kFarAhead = 1U << 20U;
+  const Fact won{{{attempt, kFarAhead}}, last_day_of_link(expiry_s)};
+  store.submit(now, {key_of_link(link), {}, kSoon},
+               [&store, link, won, done = std::move(done)](Time then, const Result& held) {
+                 if (!held.quorum) return done(then, std::nullopt);
+                 if (held.fact) return done(then, false);
+                 store.write(then, key_of_link(link), won, [done](Time end, const Result& result) {
+                   done(end, result.quorum ? std::optional(true) : std::nullopt);
+                 });
                });
 }
 

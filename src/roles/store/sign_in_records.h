@@ -17,6 +17,10 @@ PositionKey key_of_sign_outs();
 // expires.
 void use_link(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
               std::uint64_t attempt, std::function<void(std::optional<bool>)> done);
+// For a link that is known to be used. It writes the record again if the store has lost it, with
+// `attempt` as the winner, and tells whether it did. Nothing without a quorum.
+void keep_link_used(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
+                    std::uint64_t attempt, std::function<void(Time, std::optional<bool>)> done);
 // Nothing if it cannot be known.
 void find_link(Time now, PositionStore& store, std::uint64_t link,
                std::function<void(Time, std::optional<bool> used)> done);
