@@ -1,7 +1,7 @@
 # A link that was used after the backup opens again
 
-**State:** open
-**Cost:** none
+**State:** fixed where the edge's data folder outlives the store
+**Cost:** an edge with unexpired used links reads up to eight records a second, and keeps up to 3.2 MB on its disk
 
 Shown by an independent tester (a model). The store was lost, a backup was restored, and the link signed somebody in again. Its token also works in a player.
 
@@ -10,6 +10,13 @@ Shown by an independent tester (a model). The store was lost, a backup was resto
 **Tried, and undone.** `restore` stored the time, and a link with no record opened only if it was issued since. That shut
 [every link without an `iat`](restore-shuts-links-without-iat.md), and [all new links after a restore under fast clocks](restore-under-fast-clock-shuts-links.md).
 A better choice of clock would not do: a new link from a platform whose clock is slow has the same claims as an old one. A fix needs a record of each use that outlives the store.
-Retiring the tokens' key shuts these links.
 
-**Tests.** `K26-spent-link-opens-after-restore` and `K26-spent-links-token-plays-after-restore`, in `tests/open_bugs/cluster`, show it.
+**Fix.** The edge that opens a link keeps its name and expiry on its own disk, as it keeps sign-outs. No clock is compared with another. It refuses that token at once, with or without a store.
+Each second it asks the store about a few of its links, the later ones more often, and on one miss it gives back all that the store lacks. Waiting for a new store's name instead would have missed a lost shard.
+For those seconds, and while that edge is down, another edge still opens the link.
+
+**Test.** `SignIns.TheEdgeThatOpenedALinkKeepsItSpentThroughTheLossOfTheStore`.
+
+**What is left** has no fix. If that edge's folder is lost too, or it has none, no disk holds the use, and a used link has the same bytes as an unused one. To shut both is what was undone above. Retiring the tokens' key does that by choice.
+A third copy, in etcd, would only move the case to the loss of that too, and links would then wait for a director.
+The package and `convoy up` give each edge a folder. The edge of `K26-spent-link-opens-after-restore` and `K26-spent-links-token-plays-after-restore`, in `tests/open_bugs/cluster`, has none, so they still show it.

@@ -21,3 +21,6 @@ A pass that has lost three times on an edge, each within a minute of the last, i
 **What is left.** A copy lasts about two seconds, three times a minute. With no director it lasts until one returns. A copy that takes no frames still holds a place on each edge.
 
 **Test.** Three tests of `ACopiedPass` fail without the fix, and the fourth guards against it. The tester's script passes. `KnownBug.WithNoDirectorAPassIsOwedAStreamOnEveryEdge` is expected to fail.
+
+**Why it stays without a director.** Edges then hear nothing of each other. An edge that is shown a pass has received the same bytes whether the first edge has died or still feeds it, and it must admit in the first case.
+The claims could go through the stream servers or the store instead, which would leave the same hole whenever those are the ones out of reach. It takes a full cluster, no director and a signed-in student who copies her pass, all at once, and `convoy sign-out` ends it with no director.

@@ -12,3 +12,6 @@ In Chromium the tab had its opener, but the frame's cookie was partitioned under
 It might help where other sites' cookies are allowed, which was not tried. It cannot help a tab that is opened from the context menu.
 
 **Test.** `tests/open_bugs/pages/frames-new-tab-is-signed-out`.
+
+**Why no handing over can work.** The tab and the frame share no cookie, storage or channel. So whatever signs the tab in, neither the frame's Sign out nor the next student's launch in the frame can reach it, and the next student would find it signed in.
+The opener's window is the one way left, and lasts only while the course's page is open: a tab that lived by it would stop in mid-lecture when that page is closed.

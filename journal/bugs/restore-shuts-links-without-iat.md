@@ -1,7 +1,7 @@
 # After a restore, no link without `iat` opened
 
 **State:** fixed
-**Cost:** [K26](K26-spent-link-opens-after-restore.md) is open again
+**Cost:** [K26](K26-spent-link-opens-after-restore.md) was open again
 
 An independent tester (a model) found it, before any release had it. `iat` is optional, but after any restore each new link without it got 401, "This link has been used".
 

@@ -1,7 +1,7 @@
 # A restore under fast clocks shut every new link
 
 **State:** fixed
-**Cost:** [K26](K26-spent-link-opens-after-restore.md) is open again
+**Cost:** [K26](K26-spent-link-opens-after-restore.md) was open again
 
 An independent tester (a model) found it, before any release had it. Two of five replicas were 30 days ahead during a restore. Every new link then got 401, also with the clocks set right and after another restore.
 

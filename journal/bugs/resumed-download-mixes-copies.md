@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Cost:** links from before the upgrade get 410, as do those that pass between an old edge and a new one
+**Cost:** an old edge gives 410 for a new one's links, and [one from before the upgrade](upgrade-voids-download-links.md) resumes only with `If-Range`
 
 An independent tester (a model) found it. A teacher added a chapter while a download was broken off. `curl -C -` then succeeded, and a quarter of the pictures decoded.
 

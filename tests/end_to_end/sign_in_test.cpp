@@ -170,17 +170,6 @@ TEST_F(SignIns, TheEdgeThatOpenedALinkKeepsItSpentThroughTheLossOfTheStore) {
 
 using KnownBug = SignIns;
 
-TEST_F(KnownBug, ALinkOpensAgainIfTheStoreAndItsEdgesDiskAreLost) {
-  const std::string link = token_for({"ada"});
-  ASSERT_EQ(exchange(1, link, "1").status, 200);
-  ASSERT_EQ(exchange(1, link, "2").status, 401);
-  kill("edge", true);
-  kill("store", true);
-  cluster_.start_all();
-  EXPECT_EQ(exchange(1, link, "2").status, 200) << "it is mended";
-  EXPECT_EQ(exchange(2, link, "3").status, 401);
-}
-
 TEST_F(KnownBug, AnEdgeThatReachesNoReplicaServesALinkThatWasSpentAtAnother) {
   const std::string link = token_for({"ada"});
   ASSERT_EQ(exchange(1, link, "1").status, 200);

@@ -5,6 +5,7 @@
 import { claimsOf, studentOf } from "../player/claims.js";
 
 const NAME = "convoy-latest";
+const WHOLE = `${NAME}-whole`;
 const NOBODY = "none";
 
 /** It tells students apart, and does not show the next one an id. No token stands for nobody. */
@@ -33,8 +34,11 @@ function inCookies(): string[] {
 
 function inStorage(): string[] {
   try {
-    const note = localStorage.getItem(NAME);
-    return note === null ? [] : [note];
+    const head = localStorage.getItem(NAME);
+    const [itsHead, note] = localStorage.getItem(WHOLE)?.split(".") ?? [];
+    if (note && itsHead === head) return [note];
+    localStorage.removeItem(WHOLE); // A page of 0.5.0 has written since.
+    return head === null ? [] : [head];
   } catch {
     return [];
   }
@@ -83,13 +87,18 @@ export function makeLatest(token?: string): void {
 function write(note: string, student?: string): void {
   try {
     // A page of 0.5.0 that is still open reads up to the dot, and ends unless that is its student.
-    const cookie = `${NAME}=${student ? `${digestOf(student)}.` : ""}${note}; Secure; SameSite=None`;
+    const head = student && digestOf(student);
+    const whole = head ? `${head}.${note}` : note;
+    const cookie = `${NAME}=${whole}; Secure; SameSite=None`;
     document.cookie = cookie;
     // No Sign out under another site can reach a partitioned cookie. So only a frame that is denied
     // the site's own has one.
     if (inCookies().length > 1) document.cookie = `${cookie}; Partitioned; Max-Age=0`;
     if (!inCookies().includes(note)) document.cookie = `${cookie}; Partitioned`;
-    if (inCookies().length === 0) localStorage.setItem(NAME, note);
+    if (inCookies().length > 0) return;
+    // Here it reads all of the value.
+    localStorage.setItem(NAME, head ? head : note);
+    localStorage.setItem(WHOLE, whole);
   } catch {
     // The sign-in then lasts as long as its page.
   }

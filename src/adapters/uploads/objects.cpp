@@ -56,6 +56,7 @@ class FolderObjects final : public Objects {
       throw std::logic_error(key + " is of no kind that a library holds");
     const bool expected = write_if(storage_, root_ / key, bytes, [&] {
       fs::create_directories((root_ / key).parent_path());
+      shut_to_others(root_ / *fs::path(key).begin());
       return content_of(root_ / key) == tag;
     });
     // Also for the one that was there, whose writer may have died before this.
@@ -75,6 +76,12 @@ class FolderObjects final : public Objects {
   void remove_all(const std::string& folder) const override { fs::remove_all(root_ / folder); }
 
  private:
+  // Originals have what a trim hides, and the rest is about people. Only its owner can do this.
+  static void shut_to_others(const fs::path& folder) {
+    std::error_code not_its_owner;
+    fs::permissions(folder, fs::perms::others_all, fs::perm_options::remove, not_its_owner);
+  }
+
   // The name may pass to another file meanwhile, so the size is that of the opened one.
   static std::optional<std::string> content_of(const fs::path& path) {
     std::ifstream file(path, std::ios::binary | std::ios::ate);

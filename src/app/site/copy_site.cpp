@@ -81,7 +81,7 @@ bool CopySite::handle(const net::HttpRequest& request, const net::HttpReply& rep
   };
   if (lecture) {
     send(give_links(request.bearer_token(), *lecture));
-  } else if (const Verdict verdict = judge_link(request.path.substr(kCopiesPath.size()));
+  } else if (const Verdict verdict = judge_link(request);
              const auto* order = std::get_if<Order>(&verdict)) {
     serve(*order, request, send);
   } else {
@@ -122,7 +122,8 @@ HttpResponse CopySite::give_links(std::string_view token, LectureId id) {
   return {.body = links.dump(), .headers = {{"Cache-Control", "no-store"}}};
 }
 
-CopySite::Verdict CopySite::judge_link(std::string_view path) const {
+CopySite::Verdict CopySite::judge_link(const net::HttpRequest& request) const {
+  const std::string_view path = std::string_view(request.path).substr(kCopiesPath.size());
   const std::size_t slash = path.find('/');
   std::string sealed;
   absl::WebSafeBase64Unescape(std::string(path.substr(0, slash)), &sealed);
@@ -137,10 +138,17 @@ CopySite::Verdict CopySite::judge_link(std::string_view path) const {
   Verdict verdict = judge(rest, id);
   auto* order = std::get_if<Order>(&verdict);
   if (order == nullptr) return verdict;
-  // Neither a player nor a resumed download may join the pieces of two files.
-  if (version_of(order->lecture->copies) != version)
-    return text_response(410, "The lecture has changed. Its page gives a new link");
   order->name = path.substr(slash + 1);
+  // Neither a player nor a resumed download may join the pieces of two files.
+  if (version == order->lecture->cut()) {
+    // A link of 0.5.0 names only the frames, and an MP4 file also has captions and chapters.
+    if (order->name == media::kMp4Copy && !request.header("range").empty() &&
+        request.header("if-range").empty()) {
+      return text_response(410, "This link cannot resume. The lecture's page gives a new one");
+    }
+  } else if (version != version_of(order->lecture->copies)) {
+    return text_response(410, "The lecture has changed. Its page gives a new link");
+  }
   if (!order->lecture->copies.parts.contains(order->name))
     return text_response(404, "The lecture has no such file");
   return verdict;

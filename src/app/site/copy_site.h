@@ -46,7 +46,7 @@ class CopySite final : public Actor {
   using Verdict = std::variant<Order, net::HttpResponse>;
 
   Verdict judge(std::string_view token, LectureId id) const;
-  Verdict judge_link(std::string_view path) const;
+  Verdict judge_link(const net::HttpRequest& request) const;
   net::HttpResponse give_links(std::string_view token, LectureId id);
   void serve(const Order& order, const net::HttpRequest& request, const net::HttpReply& reply);
   std::optional<net::HttpResponse> refuse_for_room(const StudentId& student);

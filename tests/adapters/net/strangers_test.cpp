@@ -81,6 +81,16 @@ TEST_P(Flood, OfRequestsKeepsNoLinkWaiting) {
   EXPECT_LT(peer.answered_before_message, 50);
 }
 
+using KnownBug = Flood;
+INSTANTIATE_TEST_SUITE_P(Threads, KnownBug, testing::Values(0));
+
+TEST_P(KnownBug, ANewcomerWaitsBehindAFloodOfRequestsFromItsOwnAddress) {
+  connect(200);
+  for (const RawSocket& stranger : strangers) stranger.send(kRequest);
+  EXPECT_THAT(ask(RawSocket(address)), StartsWith("HTTP/1.1 200"));
+  EXPECT_EQ(answered, strangers.size() + 1) << "it is mended";
+}
+
 TEST_P(Flood, OfConnectionsClosesItsOwnOldestAndNobodyElses) {
   Recorder player;
   loop.dial_edge(address, "token", "", player);

@@ -1,14 +1,17 @@
 #include "app/site/copy_site.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include <future>
 #include <nlohmann/json.hpp>
 
 #include "adapters/auth/token_faults.h"
+#include "adapters/crypto/crypto.h"
 #include "adapters/media/hollow_files.h"
 #include "adapters/media/scratch.h"
 #include "base/core/clock.h"
+#include "base/core/little_endian.h"
 
 namespace convoy {
 namespace {
@@ -239,6 +242,22 @@ TEST_F(CopySiteTest, ALinkOrATagNamesOneFilesBytes) {
   edit([](Lecture& lecture) { ++lecture.copies.parts.at(media::kMp4Copy).checksum; });
   EXPECT_EQ(ask(path, {{"range", "bytes=9-"}}).status, 410);
   EXPECT_EQ(ask(link(), {{"range", "bytes=9-"}, {"if-match", tag}}).status, 412);
+}
+
+TEST_F(CopySiteTest, ALinkOfRelease050HoldsWhereItCannotJoinTwoFiles) {
+  std::string content;
+  little_endian::put(content, std::int64_t{std::time(nullptr) + 3600});
+  little_endian::put(content, id);
+  little_endian::put(content, folder.describe(id).cut());
+  const std::string sealed = crypto::encrypt(std::string(32, 'k'), content + "course-17");
+  const std::string path =
+      "/v1/copies/" + absl::WebSafeBase64Escape(sealed) + "/" + media::kMp4Copy;
+  EXPECT_TRUE(body_of(ask(path)) == whole);
+  const net::HttpFields resume{{"range", "bytes=9-"}, {"if-range", ask(path).headers["ETag"]}};
+  EXPECT_TRUE(body_of(ask(path, resume)) == whole.substr(9));
+  EXPECT_EQ(ask(path, {{"range", "bytes=9-"}}).status, 410);
+  edit([](Lecture& lecture) { ++lecture.copies.parts.at(media::kMp4Copy).checksum; });
+  EXPECT_EQ(ask(path, resume).status, 200) << "all of the new file";
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // What happens between the steps of an upload. tests/library has real studios.
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "adapters/media/syncs.h"
 #include "app/studio/converter.h"
@@ -10,6 +11,16 @@ namespace convoy::studio {
 namespace {
 
 using testing::ElementsAre;
+
+TEST_F(UploadsTest, OtherUsersCanReadNoOriginalAndNoSummary) {
+  const mode_t mask = ::umask(0022);
+  uploads.append(begin(3), 0, "abc");
+  objects->put_if("viewings/new/a", "a summary", std::nullopt);
+  ::umask(mask);
+  for (const char* name : {"uploads", "originals", "viewings"}) {
+    EXPECT_EQ(fs::status(folder.local_folder() / name).permissions(), fs::perms{0750}) << name;
+  }
+}
 
 TEST_F(UploadsTest, APartIsOnTheDiskBeforeItsRecordAndBothBeforeTheAnswer) {
   const std::string id = begin(3);

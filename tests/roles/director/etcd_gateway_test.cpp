@@ -111,6 +111,17 @@ TEST_F(RealEtcd, WhatIsWrittenWithoutTheSecretCountsForNothing) {
   EXPECT_EQ(claim("a", grant(600s)), "a");
 }
 
+using KnownBug = RealEtcd;
+
+TEST_F(KnownBug, WhoeverReachesAnOpenEtcdCanVoidAValue) {
+  answer<bool>([&](auto reply) { gateway.put("k", "an order", reply); });
+  ASSERT_EQ(answer<std::string>([&](auto reply) { gateway.get("k", reply); }), "an order");
+  EtcdGateway stranger(loop, {address(port)}, "another secret");
+  answer<bool>([&](auto reply) { stranger.put("k", "forged", reply); });
+  EXPECT_EQ(answer<std::string>([&](auto reply) { gateway.get("k", reply); }), "")
+      << "it is mended";
+}
+
 // The first call of a gateway that gives an answer, or names `trouble`.
 bool is_answered(net::EventLoop& loop, EtcdGateway& gateway, std::string_view trouble) {
   for (const Time deadline = net::EventLoop::now() + 60s; net::EventLoop::now() < deadline;) {
