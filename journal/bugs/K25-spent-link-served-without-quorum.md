@@ -15,4 +15,4 @@ An independent tester (a model) found it. The connection stayed even after the s
 
 **What is left** has no fix. Take an edge that reaches no other node, and a bare token that it has never seen. Whether or not another edge has opened that token as a link, this one has received the same bytes, so it must answer both cases alike.
 To refuse would stop every page's own player in an outage. A claim that marks links would tell them apart, but no existing link has one. A sign-out that such an edge has not heard of is the same case.
-`KnownBug.AnEdgeThatReachesNoReplicaServesALinkThatWasSpentAtAnother` shows it, and that the connection ends with the outage.
+`KnownBugOfSignIns.AnEdgeThatReachesNoReplicaServesALinkThatWasSpentAtAnother` shows it, and that the connection ends with the outage.

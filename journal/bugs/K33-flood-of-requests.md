@@ -10,4 +10,4 @@ Any order that favours one favours the other. Turns by address would help only w
 
 **Unread connections.** What sixteen of them hold is bounded: [512 KiB and 4 s of frames each](unread-lead-ins.md). At 4 Mbit/s that comes to 40 MiB by arithmetic, for a student who is signed in and can be signed out. Sixteen slow readers of the same lecture need the same room.
 
-**Test.** `KnownBug.ANewcomerWaitsBehindAFloodOfRequestsFromItsOwnAddress`.
+**Test.** `KnownBugOfFloods.ANewcomerWaitsBehindAFloodOfRequestsFromItsOwnAddress`.

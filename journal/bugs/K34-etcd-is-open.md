@@ -13,4 +13,4 @@ Known from the manual. The default is Debian's etcd on the loopback interface, w
 
 **Why the last stays.** Only etcd's own settings can refuse a client. They belong to another package, and that etcd may serve other programs. If Convoy refused to use an open etcd, it would still be open, and the cluster would have no director at all, which is the worst that a stranger can do now.
 
-**Test.** `KnownBug.WhoeverReachesAnOpenEtcdCanVoidAValue`.
+**Test.** `KnownBugOfEtcd.WhoeverReachesAnOpenEtcdCanVoidAValue`.

@@ -168,9 +168,9 @@ TEST_F(SignIns, TheEdgeThatOpenedALinkKeepsItSpentThroughTheLossOfTheStore) {
   EXPECT_EQ(exchange(2, token_for({"ada"}), "1").status, 200);
 }
 
-using KnownBug = SignIns;
+using KnownBugOfSignIns = SignIns;
 
-TEST_F(KnownBug, AnEdgeThatReachesNoReplicaServesALinkThatWasSpentAtAnother) {
+TEST_F(KnownBugOfSignIns, AnEdgeThatReachesNoReplicaServesALinkThatWasSpentAtAnother) {
   const std::string link = token_for({"ada"});
   ASSERT_EQ(exchange(1, link, "1").status, 200);
   kill("store");

@@ -81,10 +81,10 @@ TEST_P(Flood, OfRequestsKeepsNoLinkWaiting) {
   EXPECT_LT(peer.answered_before_message, 50);
 }
 
-using KnownBug = Flood;
-INSTANTIATE_TEST_SUITE_P(Threads, KnownBug, testing::Values(0));
+using KnownBugOfFloods = Flood;
+INSTANTIATE_TEST_SUITE_P(Threads, KnownBugOfFloods, testing::Values(0));
 
-TEST_P(KnownBug, ANewcomerWaitsBehindAFloodOfRequestsFromItsOwnAddress) {
+TEST_P(KnownBugOfFloods, ANewcomerWaitsBehindAFloodOfRequestsFromItsOwnAddress) {
   connect(200);
   for (const RawSocket& stranger : strangers) stranger.send(kRequest);
   EXPECT_THAT(ask(RawSocket(address)), StartsWith("HTTP/1.1 200"));

@@ -111,9 +111,9 @@ TEST_F(RealEtcd, WhatIsWrittenWithoutTheSecretCountsForNothing) {
   EXPECT_EQ(claim("a", grant(600s)), "a");
 }
 
-using KnownBug = RealEtcd;
+using KnownBugOfEtcd = RealEtcd;
 
-TEST_F(KnownBug, WhoeverReachesAnOpenEtcdCanVoidAValue) {
+TEST_F(KnownBugOfEtcd, WhoeverReachesAnOpenEtcdCanVoidAValue) {
   answer<bool>([&](auto reply) { gateway.put("k", "an order", reply); });
   ASSERT_EQ(answer<std::string>([&](auto reply) { gateway.get("k", reply); }), "an order");
   EtcdGateway stranger(loop, {address(port)}, "another secret");
