@@ -1,7 +1,7 @@
 # A WAV file with a hole of zeros was ingested with no warning
 
-**State:** partly fixed
-**Cost:** a passage that was muted to exact zeros draws the warning too
+**State:** fixed
+**Cost:** a passage that was muted to exact zeros draws the warning too, as do a noise gate's pauses
 
 An independent tester (a model) found it. The middle third of a WAV file was zeros, as a broken copy leaves it. Ingest exited with 0 and said nothing.
 
@@ -13,6 +13,7 @@ Zeros before the first sound or in the last second are ordinary. A hole that fil
 
 Asking that the hole begin at a disk block would spare muted passages, but an interrupted download ends anywhere.
 
-The first version warned of every pause in gated sound, which two older tests caught. Sound that begins in zeros and returns to them twice or more now draws no warning, so two holes in such a file pass.
+For a while, sound that began in zeros and returned to them twice or more was taken for gated, and drew no warning. But a late start with two holes is those very bytes,
+so no rule can spare the one and name the other. The exception is gone, and two older tests, whose beeps have zeros between them, now expect the warning.
 
 **Test.** `IngestTest.ZerosInUncompressedSoundAreNamed`.

@@ -257,13 +257,11 @@ void warn_of_zeroed_sound(const Source& source, const Headers& headers, Spans ze
                           Warnings& warnings) {
   if (!is_bare_sound(headers) && !headers.format.starts_with("mov,")) return;
   if (!source.sound || !boost::contains(source.sound->codec, "pcm_")) return;
-  const bool begins_so = !zeros.empty() && zeros.front().begin <= source.sound_spans.front().begin;
   std::erase_if(zeros, [&](const Span& span) {
     return span.begin <= source.sound_spans.front().begin ||
            span.begin >= end_of(source.sound_spans) - kLengthSlackSeconds;
   });
-  // Behind a noise gate, every silence is zeros, from the first on.
-  if (zeros.empty() || (begins_so && zeros.size() > 1)) return;
+  if (zeros.empty()) return;
   warnings.push_back(
       fmt::format("its sound is all zeros {}: either it was muted there, or this copy has a hole",
                   describe_spans(zeros)));

@@ -26,6 +26,7 @@ std::string kind_of(const std::string& message) {
       {"pictures share a time", "damaged"},
       {"nothing was recorded", "gaps"},
       {"it has no sound", "gaps"},
+      {"its sound is all zeros", "gaps"},
       {"silent throughout", "quiet"},
       {"quiet throughout", "quiet"},
       {"its sound track is empty", "quiet"},

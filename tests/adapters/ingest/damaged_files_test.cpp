@@ -196,6 +196,12 @@ TEST_F(IngestTest, ZerosInUncompressedSoundAreNamed) {
     const std::size_t third = whole.size() / 3;
     write_file(file, std::string(whole).replace(third, third, third, '\0'));
     EXPECT_THAT(warnings_of(file), names("0:03 to 0:06"));
+    const std::size_t tenth = whole.size() / 10;
+    write_file(file, std::string(whole)
+                         .replace(tenth * 7 / 2, tenth, tenth, '\0')
+                         .replace(tenth * 13 / 2, tenth, tenth, '\0'));
+    EXPECT_THAT(warnings_of(file),
+                ::testing::ElementsAre(::testing::ContainsRegex("zeros .* one more place")));
     if (name == "a.mov") continue;  // Its tables come last.
     write_file(file, whole);
     zero_from(file, 2 * third);
