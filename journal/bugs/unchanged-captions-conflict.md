@@ -1,13 +1,13 @@
 # A colleague's other edit keeps an open editor from replacing captions
 
-**State:** open
+**State:** fixed
 
-**Cost:** none
+**Cost:** a new field in a teacher's description
 
 Found by an independent tester (a model). The teacher gets a conflict although the captions are unchanged, and must open the lecture again.
 
 **Cause.** [The guard for a colleague's captions](own-save-hides-colleagues-captions.md) goes by the whole lecture's revision.
 
-**Why it stays.** No fix was tried, and the bug that it replaces lost captions.
+**Fix.** A teacher's description gives each track a version. The page goes on if the track is as it first showed it, or as its own last change left it.
 
-**Test.** None.
+**Test.** "a colleague's other edit keeps no editor from replacing or deleting captions" in `web/test/browser/editing.test.ts`.

@@ -29,11 +29,14 @@ export interface Lecture {
   order: number;
   recording: number;
   downloads: boolean;
+  picture: object | null;
   frames: number;
   untrimmed_frames: number;
   trim: Trim | null;
   chapters: Chapter[];
   caption_tracks: { language: string }[];
+  /** For its owner, by language. Each changes when that track is replaced. */
+  caption_versions?: Record<string, string>;
   undo_until: string | null;
   /** In the answer to a change. */
   confirmed?: boolean;
@@ -107,6 +110,8 @@ export class Client {
   private readonly successors = new Map<string, Lecture>();
   /** For each "id fields", the edits since the last good one that may or may not have been made. */
   private readonly unanswered = new Map<string, Attempt[]>();
+  /** For each "id language", the version in which this page's last change left those captions. */
+  private readonly ownCaptions = new Map<string, string | undefined>();
 
   constructor(
     /** Their URLs. The first is in use. */
@@ -155,19 +160,28 @@ export class Client {
   }
 
   /** With no file, it deletes them. */
-  async changeCaptions(seen: Lecture, language: string, file?: File): Promise<Lecture> {
-    const has = ({ caption_tracks }: Lecture): boolean =>
-      caption_tracks.some((track) => track.language === language);
-    // A description does not show that a track was replaced.
-    const old = has(seen) ? this.afterOwnChanges(seen) : await this.stillHaving(has, seen);
-    const now = JSON.parse(await this.ask("GET", `studio/lectures/${old.id}`)) as Lecture;
+  async changeCaptions(
+    seen: Lecture,
+    language: string,
+    file?: File,
+    replace = true,
+  ): Promise<Lecture> {
+    const key = `${seen.id} ${language}`;
+    const versionIn = (lecture: Lecture): string | undefined =>
+      lecture.caption_versions?.[language];
+    const now = JSON.parse(await this.ask("GET", `studio/lectures/${seen.id}`)) as Lecture;
+    const untouched =
+      versionIn(now) === versionIn(seen) ||
+      (this.ownCaptions.has(key) && versionIn(now) === this.ownCaptions.get(key));
+    const old = untouched ? now : this.afterOwnChanges(seen);
     const changed = await this.change(
       file ? "PUT" : "DELETE",
       old,
       "/captions",
-      { language },
+      { language, replace: replace ? "yes" : "no" },
       file,
     );
+    this.ownCaptions.set(key, versionIn(changed));
     // It also succeeds if a colleague has done the same, and they may have done more.
     if (now.revision !== old.revision) this.successors.delete(`${old.id} ${old.revision}`);
     return changed;

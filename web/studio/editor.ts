@@ -88,7 +88,7 @@ function onSubmit(form: string, press: () => void): void {
 export class Editor {
   private lecture!: Lecture;
   private forms!: Forms;
-  /** By language, the lecture in which a track was first shown. No later one shows a replacement. */
+  /** By language, the lecture in which a track was first shown, as its row shows no replacement. */
   private trackBases = new Map<string, Lecture>();
   private readonly figures: Figures;
   private readonly preview: Preview;
@@ -130,9 +130,10 @@ export class Editor {
     return !part("#editor").hidden && Object.values(this.forms).some((form) => form.unsaved);
   }
 
-  open(lecture: Lecture): void {
+  open(listed: Lecture): void {
+    const lecture = this.page.client.afterOwnChanges(listed);
     this.forms = formsOf(lecture);
-    this.trackBases.clear();
+    this.trackBases = new Map();
     this.take(lecture);
     const owned = lecture.owner === this.page.client.course;
     for (const each of document.querySelectorAll<HTMLElement>(".owned")) each.hidden = !owned;
@@ -245,27 +246,49 @@ export class Editor {
     );
   }
 
-  /** With no file, it deletes them. */
-  private changeCaptions(lecture: Lecture, language: string, file?: File): void {
+  /** With no file, it deletes them. With `ifTaken`, it replaces none, and calls that instead. */
+  private changeCaptions(
+    lecture: Lecture,
+    language: string,
+    file?: File,
+    ifTaken?: (language: string) => void,
+  ): void {
     const change = async (): Promise<Lecture> => {
-      const changed = await this.page.client.changeCaptions(lecture, language, file);
+      const changed = await this.page.client.changeCaptions(lecture, language, file, !ifTaken);
       if (field("captions").files![0] === file) field("captions").value = "";
       return changed;
     };
-    this.act(
-      () => this.preview.showing(lecture.id, `/captions?language=${language}`, change),
-      ({ findings }) =>
-        findings?.length ? `${WORDS.saved} ${WORDS.findings.captions}` : WORDS.saved,
-    );
+    this.page.act(async () => {
+      try {
+        const changed = await this.preview.showing(
+          lecture.id,
+          `/captions?language=${language}`,
+          change,
+        );
+        this.offer(changed);
+        const warned = changed.findings?.length;
+        return outcomeOf(
+          changed,
+          warned ? `${WORDS.saved} ${WORDS.findings.captions}` : WORDS.saved,
+        );
+      } catch (error) {
+        if (!ifTaken || !(error instanceof Refusal) || error.code !== "has_captions") throw error;
+        return ifTaken(error.detail);
+      }
+    }, this.lecture.title);
   }
 
   private addCaptions(): void {
     const language = readLanguage(field("language").value.trim());
-    const lecture = this.basisOfTrack(language);
     const file = field("captions").files![0]!;
-    const add = (): void => this.changeCaptions(lecture, language, file);
-    if (!lecture.caption_tracks.some((track) => track.language === language)) return add();
-    askFirst(WORDS.replaceCaptions(nameOfLanguage(language), file.name), WORDS.replace, add);
+    const { lecture, trackBases } = this;
+    const offerToReplace = (track: string): void =>
+      askFirst(WORDS.replaceCaptions(nameOfLanguage(track), file.name), WORDS.replace, () =>
+        this.changeCaptions(trackBases.get(track) ?? lecture, track, file),
+      );
+    if (trackBases.has(language)) offerToReplace(language);
+    // A studio may spell it otherwise.
+    else this.changeCaptions(lecture, language, file, offerToReplace);
   }
 
   private async downloadCaptions({ id, title }: Lecture, language: string): Promise<void> {

@@ -1,4 +1,5 @@
 import { delay } from "../player/api.js";
+import { FRAMES_PER_SECOND } from "../player/core/protocol.js";
 import { exactTime } from "./chapter-text.js";
 import type { Client, Lecture } from "./client.js";
 import { part } from "./page.js";
@@ -15,9 +16,12 @@ export class Preview {
     client.signedOut.addEventListener("abort", () => this.close());
   }
 
-  /** The last that it showed. HLS raises no event for each. */
+  /** The last that it showed. HLS raises no event for each, nor does sound that is not playing. */
   get frame(): number {
-    return part("#stage").querySelector("convoy-player")?.plain?.position ?? this.painted;
+    const player = part("#stage").querySelector("convoy-player");
+    if (player && this.lecture?.picture === null)
+      return Math.round(player.currentTime * FRAMES_PER_SECOND);
+    return player?.plain?.position ?? this.painted;
   }
 
   open(lecture: Lecture, frame = lecture.trim?.first ?? 0): void {

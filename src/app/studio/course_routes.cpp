@@ -1,6 +1,7 @@
 #include "app/studio/course_routes.h"
 
 #include "adapters/ingest/text.h"
+#include "adapters/ingest/trimmed_captions.h"
 #include "adapters/media/description.h"
 #include "adapters/media/take_over.h"
 #include "app/studio/lecture_edit.h"
@@ -28,6 +29,9 @@ json describe_to_teacher(const media::Lecture& lecture, const std::string& cours
   description["undo_until"] =
       lecture.binned == 0 ? json() : json(media::time_text(lecture.binned + kSecondsToUndo));
   if (lecture.owning_course() != course) return description;
+  json& versions = description["caption_versions"] = json::object();
+  for (const media::CaptionTrack& track : lecture.captions)
+    versions[track.language] = whole_file(track).substr(0, whole_file(track).find('.'));
   json& chapters = description["chapters"] = json::array();
   for (const auto& [frame, title] : lecture.chapters)
     chapters.push_back({{"frame", frame}, {"title", title}});

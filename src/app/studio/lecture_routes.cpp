@@ -154,6 +154,8 @@ net::HttpResponse LectureRoutes::put_captions(const Call& call, const std::strin
     require_revision(
         call, latest,
         stale && same != latest.captions.end() && storage_.read(old.id, whole_file(*same)) == text);
+    if (!stale && same != latest.captions.end() && call.parameter("replace") == "no")
+      throw Refusal(409, "has_captions", language);
     (same == latest.captions.end() ? latest.captions.emplace_back() : *same) = track;
     check_room_for_captions(latest, storage_, draft);
     fit_captions_to_trim(latest, storage_, draft);

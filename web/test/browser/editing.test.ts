@@ -106,6 +106,59 @@ test("a save of its own lets no editor replace or delete a colleague's newer cap
   assert.deepEqual(await lectureOf(course), before);
 });
 
+test("a colleague's other edit keeps no editor from replacing or deleting captions", async (t) => {
+  const course = await courseWith("Words");
+  const ada = await manage(t, course, "ada");
+  await edit(ada, "Words");
+  await addCaptions(ada, "en", "Automatic");
+  await ada.locator("#tracks [data-row=en]").waitFor();
+  const tom = await manage(t, course, "tom");
+  await edit(tom, "Words");
+  for (const words of ["First", "Second"]) {
+    await type(tom, "title", words);
+    await press(tom, "Save", "Saved.");
+    await addCaptions(ada, "en", words);
+    await press(ada, "Replace", "Saved.");
+  }
+  await ada.click("#tracks .delete");
+  await press(ada, "Delete", "Saved.");
+  const { title, caption_tracks } = await lectureOf(course);
+  assert.deepEqual([title, caption_tracks], ["Second", []]);
+});
+
+test("captions are not replaced unasked where a studio spells their language otherwise", async (t) => {
+  const course = await courseWith("Twi");
+  const page = await manage(t, course);
+  await edit(page, "Twi");
+  await addCaptions(page, "tw", "First");
+  await page.locator("#tracks [data-row=ak]").waitFor();
+  const before = await lectureOf(course);
+  await addCaptions(page, "tw", "Second");
+  await page.locator("dialog[open]").waitFor();
+  assert.deepEqual(await lectureOf(course), before);
+  await press(page, "Replace", "Saved.");
+  assert.notEqual((await lectureOf(course)).caption_versions!.ak, before.caption_versions!.ak);
+});
+
+test("an editor that opens before the list has caught up shows the page's own captions", async (t) => {
+  const course = await courseWith("Words");
+  const page = await manage(t, course);
+  await edit(page, "Words");
+  let [added, catchUp] = [false, (): void => undefined];
+  const caughtUp = new Promise<void>((resolve) => (catchUp = resolve));
+  await page.route("**/v1/studio/**", async (route) => {
+    added ||= route.request().method() === "PUT";
+    if (added && route.request().url().includes("/course?")) await caughtUp;
+    await route.continue();
+  });
+  await addCaptions(page, "en", "New");
+  await page.locator("#tracks [data-row=en]").waitFor();
+  await press(page, BACK);
+  await edit(page, "Words");
+  assert.equal(await page.locator("#tracks [data-row=en]").count(), 1);
+  catchUp();
+});
+
 test("the buttons that take the preview's time do so on HLS too", async (t) => {
   const course = await courseWith("Plain");
   await allowDownloads(cluster, (await lectureOf(course)).id);
@@ -115,6 +168,19 @@ test("the buttons that take the preview's time do so on HLS too", async (t) => {
   const video = `document.querySelector("convoy-player").shadowRoot?.querySelector("#plain")`;
   await until(page, `${video}?.readyState > 1`);
   await page.evaluate(`(${video}).currentTime = 3`);
+  await page.click("#first-here");
+  assert.equal(await page.inputValue("[name=first]"), "0:03");
+});
+
+test("the buttons that take the preview's time follow a seek in sound that has not played", async (t) => {
+  const course = await courseWith();
+  const id = `${await cluster.ingest("Talk", 8, "-vn -c:a aac")}`;
+  await cluster.convoy("lectures", "edit", id, "--course", course);
+  await cluster.awaitLecture(id, "--course", course);
+  const page = await manage(t, course);
+  await edit(page, "Talk");
+  await until(page, `document.querySelector("convoy-player").duration > 0`);
+  await page.evaluate(`document.querySelector("convoy-player").currentTime = 3`);
   await page.click("#first-here");
   assert.equal(await page.inputValue("[name=first]"), "0:03");
 });
