@@ -59,7 +59,7 @@ A clip of 2 s took 1.31, 1.15 and 1.13 s confined, and 1.21, 1.05 and 1.61 s by 
 A wrong guess: that 8 GiB is plenty on any machine. FFmpeg's threads follow the cores, and on 12 a 4K clip already failed under 4 GiB. With four threads for
 each decoder and encoder it passed under 2 GiB. A large machine should run more conversions at once.
 
-Left: the limits are for each process and each file. Only the package's unit bounds the sum of memory and the number of processes, and nothing bounds the number of files.
+Those limits are for each process and each file. The studio [watches the sums](bugs/K32-conversion-fills-disk.md).
 
 ## A copied course
 
@@ -76,7 +76,17 @@ address, and not from WordPress's editor.
 ## A large upload
 
 In one request each, 32 MiB and then 4,300 MiB left the studio's peak memory at 60 MiB. A video that was padded to 2,150 MiB was also converted, at a peak of 77 MiB.
-An upload of 20 GB was accepted, but not sent.
+
+Raw 1080p video of 193 s and 20,027,454,789 bytes went into a folder once, in requests of 64 MiB, on three cores of a busy machine. The studio was killed half way, and the next went on from the acknowledged byte.
+Sending took 4.4 minutes and converting 3.7, with a progress of 0 for the first three, while the file was copied and surveyed. The studio's peak memory was 141 MiB, and the disk held the file twice.
+All 2,388 parts had the sender's CRCs, the lecture played, and `lectures remove` left 9 MiB. It was not tried with a bucket.
+
+## A loss of power
+
+The library was a folder on ext4, in a loop device. Every process was killed, the device's file was copied before anything more could be written out, and the cluster began again on the copy.
+Three uploads of 46 MB each met that seven times: after their creation, twice while bytes came, after the last byte, during the conversion, when done, and after the lecture was hidden.
+A file that was written without a sync just before was lost each time. No acknowledged byte was, each upload became one lecture with its original whole, and each stayed hidden.
+A disk that reorders writes, and a bucket's own server, were not tried.
 
 ## A frozen editor, and a full disk
 

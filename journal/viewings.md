@@ -59,6 +59,9 @@ The figures were compared with the trace itself, played at exactly its nominal r
 
 Steering moves a real screen by seconds against the trace, so a rewind can land in the next span. Against the players' raw events, a test holds every span to 2%.
 
+That was later traced for "left", with 1,000 students who each watched for 70 to 100 s of a lecture of 8 minutes. In all 93 spans that were shown, the teacher's figure equalled the number of screens that really ended there.
+Both differed from the trace at its nominal rate by 7.2%. Screens ended 0.29 s from their nominal place on average, and 2 s at most, which put 57 students into a neighbouring span. So the error is the reference's.
+
 Shares of the edges' samples in `perf`, about 21,000 in one run each:
 
 | Reports of steady play | The log and its delivery | Decoding all of players' messages |

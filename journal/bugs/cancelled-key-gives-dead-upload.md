@@ -7,6 +7,6 @@ An independent tester (a model) found it. The creation got 201, and its first by
 
 **Cause.** The search for a repeated creation matched discarded records, which stay for a week.
 
-**Fix.** It skips them.
+**Fix.** At first it skipped them, and made a new upload. That let [a repeated request undo a cancellation](nginx-replay-revives-cancelled-upload.md), so such a key now gets 410.
 
-**Test.** `test_the_key_of_a_cancelled_upload_makes_a_new_one`.
+**Test.** `test_a_creation_that_comes_again_after_its_cancellation_makes_nothing`.

@@ -1,9 +1,9 @@
 # nginx repeats an abandoned creation, and so brings a cancelled upload back as an empty one
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
-An independent tester (a model) found it, and wrote this account. No fix has been tried.
+An independent tester (a model) found it, and wrote this account as far as the fix.
 
 **Promise.** O16, and a DELETE's 204.
 
@@ -13,4 +13,6 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **0.5.0.** The script gives no result, as its repeat times out too. 2 runs of 2. The control kills the studio at once, and passes.
 
-**Test.** `tests/open_bugs/studio/nginx-replay-revives-cancelled-upload`, which is expected to fail.
+**Fix.** A creation with the key of a cancelled upload gets 410, for the week that its record stays. The page makes a key for each choice of a file.
+
+**Test.** `test_a_creation_that_comes_again_after_its_cancellation_makes_nothing` in `tests/library/test_studio.py`.

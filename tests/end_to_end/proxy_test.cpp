@@ -493,6 +493,29 @@ TEST_P(TwoStudios, CaptionsPassOverOneThatHasLostItsLibrary) {
     EXPECT_EQ(send("PUT", path, "WEBVTT\n", headers), "404");
 }
 
+class TwoStudiosBehindNginx : public TwoStudios {};
+INSTANTIATE_TEST_SUITE_P(Real, TwoStudiosBehindNginx, testing::Values("nginx"));
+
+// journal/bugs/changes-never-pass-failing-studio.md
+TEST_P(TwoStudiosBehindNginx, KnownBugOnlyTheClientCanTakeAnUploadsBytesToAnother) {
+  start_studios();
+  std::filesystem::remove(mount_);
+  std::filesystem::create_symlink(mount_, mount_);
+  const std::string headers =
+      fmt::format("Authorization: Bearer {}\r\nTus-Resumable: 1.0.0\r\n",
+                  token_for({.student = "ada", .courses = {"17"}, .teacher = true}));
+  // Only the other can tell that there is no such upload.
+  const std::string path = "/v1/uploads/" + std::string(32, '0');
+  std::set<std::string> answers;
+  for (int request = 0; request < 4; ++request) answers.insert(send("PATCH", path, "ab", headers));
+  EXPECT_EQ(answers, (std::set<std::string>{"404", "503"}));
+  // A tus client that goes on asks for the offset first.
+  for (int request = 0; request < 4; ++request) {
+    EXPECT_EQ(send("HEAD", path, "", headers), "404");
+    EXPECT_EQ(send("PATCH", path, "ab", headers), "404");
+  }
+}
+
 TEST_P(TwoStudios, AFrozenOneIsPassedOver) {
   start_studios();
   cluster_.inject("studio-1", SIGSTOP);

@@ -205,8 +205,9 @@ class InAFolder(unittest.TestCase):
         later = self.lecture()
         self.assertEqual([each["id"] for each in self.overview()["lectures"]], [lecture, later])
 
-    def test_the_key_of_a_cancelled_upload_makes_a_new_one(self):
-        self.assertEqual(self.ask("DELETE", self.create(4, key="k").getheader("Location")).status, 204)
+    def test_a_creation_that_comes_again_after_its_cancellation_makes_nothing(self):
+        self.assertEqual(self.ask("DELETE", self.create(4, key="j").getheader("Location")).status, 204)
+        self.assertEqual((self.create(4, key="j").status, self.overview()["uploads"]), (410, []))
         upload = self.create(4, key="k").getheader("Location")
         self.assertEqual(self.send(upload, 0, b"ab").status, 204)
         self.assertEqual(self.create(4, key="k").getheader("Location"), upload)
@@ -569,6 +570,22 @@ class InABucket(InAFolder):
         self.assertEqual(len(self.overview(token=self.token("cy", self.course, "--teacher"))["removed"]), 1)
         self.assertEqual(self.edit(lecture, {"removed": False}).json["code"], "no_room")
 
+    def test_conversions_and_copies_give_way_to_an_upload_that_has_begun(self):
+        folder = self.folder / "tight"
+        folder.mkdir()
+        with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder), **APART):
+            self.restart_with_mount(f"-t tmpfs -o size=300m none {folder}")
+        disk = Path(f"/proc/{self.studio.pid}/root{folder}")
+        (disk / "ids/300000").mkdir(parents=True)
+        lecture = self.outcome(self.upload(self.video))["lecture"]
+        begun = self.create(len(self.video)).getheader("Location")
+        (disk / "filler").write_bytes(bytes(60 << 20))
+        self.assertEqual([self.create(3).status, self.send(begun, 0, self.video).status], [507, 204])
+        self.assertEqual(self.edit(lecture, {"downloads": True}).status, 200)
+        wait_until("the copies to wait", lambda: self.counted(self.studio, "failed_copies"), seconds=30)
+        (disk / "filler").unlink()
+        self.assertEqual(self.outcome(begun)["state"], "done")
+
     def meddle(self, fault):
         """Restarts the studio behind a Meddler."""
         way = Meddler(self.store.port, fault)
@@ -628,9 +645,13 @@ class InABucket(InAFolder):
                 return status, json.dumps(waits).encode(), tag
             return (200, b"", '"kept from the others"') if request.line == "PUT waits/lectures" else None
 
+        # The cluster's own studio would overtake it.
+        other = int(subprocess.check_output(["pgrep", "--parent", str(self.cluster.up.pid), "--full", r"^\S+ studio "]))
+        os.kill(other, signal.SIGSTOP)
+        self.addCleanup(os.kill, other, signal.SIGCONT)
         self.meddle(lambda request: None).fault = fault
-        # The cluster's own studio may overtake it.
         wait_until("the deletion", lambda: deleting.is_set() or not self.store.keys(places[0]))
+        self.assertTrue(deleting.is_set())
         self.studio.kill()
         self.studio.wait()
         killed.set()

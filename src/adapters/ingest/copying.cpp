@@ -91,13 +91,13 @@ void mux_copies(const Unpacked& unpacked) {
 }
 
 bool update_copies(const Storage& storage, const Lecture& lecture, const fs::path& folder,
-                   const std::function<void()>& mux, const std::stop_token& stop) {
+                   const std::function<void()>& mux, const std::function<void()>& check) {
   if (!copies_are_due(lecture)) return false;
   const Storage::Draft draft(storage);
   Copies copies;
   if (lecture.downloads) {
     const auto read = [&](const std::string& file, std::uint64_t offset, std::size_t size) {
-      if (stop.stop_requested()) throw std::runtime_error("it was stopped");
+      if (check) check();
       return storage.read(lecture.id, file, offset, size);
     };
     const Unpacked unpacked{lecture, folder};

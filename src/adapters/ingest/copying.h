@@ -1,6 +1,6 @@
 #pragma once
 
-#include <stop_token>
+#include <functional>
 
 #include "adapters/ingest/unpacked.h"
 
@@ -16,9 +16,10 @@ bool copies_are_due(const Lecture& lecture);
 void mux_copies(const Unpacked& unpacked);
 
 // Makes or drops them, if that is due. It works in `folder`, and `mux` must call mux_copies.
+// `check` is called before each read, and may throw to end it.
 bool update_copies(const Storage& storage, const Lecture& lecture,
                    const std::filesystem::path& folder, const std::function<void()>& mux,
-                   const std::stop_token& stop);
+                   const std::function<void()>& check);
 // The same, all in this process.
 bool update_copies(const Storage& storage, const Lecture& lecture);
 

@@ -5,6 +5,9 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <charconv>
+#include <filesystem>
+#include <fstream>
 #include <optional>
 #include <utility>
 
@@ -15,6 +18,18 @@ namespace {
 
 constexpr std::size_t kLongestLine = 1 << 20;
 constexpr int kLookEveryMs = 100;
+constexpr Duration kCountEvery = 1s;
+
+// What it has in memory and in no file. 0 once it has ended.
+std::uint64_t memory_bytes_of(const std::filesystem::path& process) {
+  std::ifstream status(process / "status");
+  std::uint64_t kib = 0;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("RssAnon:") || line.starts_with("RssShmem:"))
+      kib += std::stoull(line.substr(line.find(':') + 1));
+  }
+  return kib << 10;
+}
 
 class Child {
  public:
@@ -58,6 +73,20 @@ class Child {
     return count > 0 ? std::optional(std::string(bytes.data(), count)) : std::nullopt;
   }
 
+  bool exceeds(const Patience& patience) const {
+    std::uint64_t bytes = 0;
+    std::size_t processes = 0;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+      pid_t process = 0;
+      const std::string name = entry.path().filename();
+      std::from_chars(name.data(), name.data() + name.size(), process);
+      if (process == 0 || ::getpgid(process) != id_) continue;
+      bytes += memory_bytes_of(entry);
+      ++processes;
+    }
+    return bytes > patience.memory_bytes || processes > patience.processes;
+  }
+
  private:
   struct Pipe {
     ~Pipe() {
@@ -80,6 +109,7 @@ Ending run_watched(std::vector<std::string> command, const Patience& patience,
   const Child child(std::move(command));
   const auto began = Clock::now();
   auto heard = began;
+  auto counted = began;
   std::string line;
   while (const auto bytes = child.read()) {
     for (const char letter : *bytes) {
@@ -93,6 +123,10 @@ Ending run_watched(std::vector<std::string> command, const Patience& patience,
     }
     if (check) check();
     if (stop.stop_requested()) return Ending::kStopped;
+    if (Clock::now() > counted + kCountEvery) {
+      if (child.exceeds(patience)) return Ending::kTooLarge;
+      counted = Clock::now();
+    }
     if (Clock::now() > std::min(began + patience.in_all, heard + patience.for_a_line)) {
       return Ending::kOutOfTime;
     }

@@ -12,9 +12,12 @@ namespace convoy::sandbox {
 struct Patience {
   Duration in_all;
   Duration for_a_line;
+  // Of all its processes together, which are counted each second.
+  std::uint64_t memory_bytes = UINT64_MAX;
+  std::size_t processes = SIZE_MAX;
 };
 
-enum class Ending : std::uint8_t { kByItself, kOutOfTime, kStopped };
+enum class Ending : std::uint8_t { kByItself, kOutOfTime, kTooLarge, kStopped };
 
 // Runs a program that is not trusted, with none of this process's variables or open files, and
 // passes on each line of its output. A line of over 1 MiB is dropped. When this returns, the

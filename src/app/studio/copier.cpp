@@ -45,7 +45,11 @@ std::shared_ptr<const media::Lecture> Copier::pick() try {
 void Copier::copy(const media::Lecture& lecture, const std::stop_token& stop) try {
   Workshop workshop(storage_, memory_mib_);
   const auto mux = [&] { workshop.mux_copies(lecture, stop); };
-  media::update_copies(storage_, lecture, workshop.input().parent_path(), mux, stop);
+  const auto check = [&] {
+    if (stop.stop_requested()) throw std::runtime_error("it was stopped");
+    workshop.require_disk();
+  };
+  media::update_copies(storage_, lecture, workshop.input().parent_path(), mux, check);
   spdlog::info("{} the copies of lecture {}", lecture.downloads ? "made" : "dropped", lecture.id);
 } catch (const std::exception& error) {
   if (stop.stop_requested()) return;

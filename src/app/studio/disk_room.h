@@ -9,6 +9,9 @@ namespace convoy::studio {
 
 inline constexpr const char* kNoRoom = "the server's disk has no room for this";
 inline constexpr std::uint64_t kBytesLeftFree = 256 << 20;
+// An upload that has begun may take more, so that a conversion which fills the disk gives way
+// first.
+inline constexpr std::uint64_t kBytesLeftFreeByParts = kBytesLeftFree / 2;
 inline constexpr std::uint64_t kBytesForAnEdit = 2 << 20;
 
 // Throws Refusal unless so much is free.

@@ -178,11 +178,15 @@ net::HttpResponse UploadRoutes::create(const Call& call) {
   const std::scoped_lock lock(creating_);
   const std::vector<Upload> all = uploads_.list();
   // A request whose answer was lost comes again.
-  const auto made = std::ranges::find_if(all, [&](const Upload& other) {
+  const auto same = [&](const Upload& other) {
     return !upload.key.empty() && other.key == upload.key && other.course == upload.course &&
-           other.length == upload.length && other.state != State::kDiscarded;
-  });
+           other.length == upload.length;
+  };
+  const auto made = std::ranges::find_if(
+      all, [&](const Upload& other) { return same(other) && other.state != State::kDiscarded; });
   if (made == all.end()) {
+    if (std::ranges::any_of(all, same))
+      throw Refusal(410, "not_found", "the upload with that key was cancelled: use a new key");
     require_room(upload);
     upload.order = next_order_in(upload.course, *shelves_.look(), all);
     call.require_sign_in();
@@ -232,7 +236,7 @@ net::HttpResponse UploadRoutes::receive(const Call& call, const Upload& upload) 
   require_fit(call.body.length().value_or(0));
   for (std::string part; !(part = call.body.read(kPartBytes)).empty(); offset += part.size()) {
     require_fit(part.size());
-    if (library_.bucket.empty()) require_disk_room(library_.folder);
+    if (library_.bucket.empty()) require_disk_room(library_.folder, kBytesLeftFreeByParts);
     // Only the last part can make a lecture.
     call.require_sign_in(offset + part.size() == upload.length ? InOutage::kAskAgain
                                                                : InOutage::kGoOn);

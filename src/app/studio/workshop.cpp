@@ -16,6 +16,7 @@ constexpr Duration kLongestWithoutProgress = 30min;
 constexpr Duration kLongestSmallTask = 1min;
 constexpr std::uintmax_t kLargestSmallOutput = 16 << 20;
 constexpr std::ptrdiff_t kMostFiles = 10'000;
+constexpr std::size_t kMostProcesses = 32;
 constexpr std::size_t kMostWarnings = 50;
 constexpr std::size_t kLongestMessage = 1000;
 
@@ -26,10 +27,15 @@ void require_small(const fs::path& file) {
 
 }  // namespace
 
-void Workshop::require_room() const {
+void Workshop::require_disk() const {
   std::error_code changing;
   if (fs::space(folder_.path(), changing).available < kBytesLeftFree)
     throw media::MachineFault(kNoRoom);
+}
+
+void Workshop::require_room() const {
+  require_disk();
+  std::error_code changing;
   std::ptrdiff_t files = 0;
   for (fs::recursive_directory_iterator at(folder_.path(), changing); at != end(at);
        at.increment(changing)) {
@@ -44,9 +50,11 @@ void Workshop::run(const std::vector<std::string>& task, Duration longest,
   std::vector<std::string> command{"/proc/self/exe", "confined", folder_.path(),
                                    std::to_string(memory_mib_)};
   command.insert(command.end(), task.begin(), task.end());
+  // Convoy's own process runs one program at a time.
+  const std::uint64_t memory_bytes = 2 * (std::uint64_t{memory_mib_} << 20);
   bool done = false;
   const auto ending = sandbox::run_watched(
-      std::move(command), {longest, kLongestWithoutProgress}, stop,
+      std::move(command), {longest, kLongestWithoutProgress, memory_bytes, kMostProcesses}, stop,
       [&](std::string_view line) {
         const std::string text(line.substr(line.find(' ') + 1, kLongestMessage));
         if (line == "done") done = true;
@@ -60,6 +68,8 @@ void Workshop::run(const std::vector<std::string>& task, Duration longest,
       },
       check);
   if (ending == sandbox::Ending::kOutOfTime) throw Unconvertible(kOutOfTime);
+  if (ending == sandbox::Ending::kTooLarge)
+    throw Unconvertible("its conversion took too much memory, or too many processes");
   if (!done) throw media::Killed("its conversion broke off, perhaps for want of memory");
 }
 
@@ -94,7 +104,7 @@ std::string Workshop::make_poster() {
 
 void Workshop::mux_copies(const media::Lecture& lecture, const std::stop_token& stop) {
   write_file(input(), encode(lecture));
-  run({"copies"}, kLongestConversion, stop);
+  run({"copies"}, kLongestConversion, stop, {}, [this] { require_disk(); });
 }
 
 std::string Workshop::small_output() const {

@@ -22,7 +22,9 @@ class Workshop {
       : folder_(storage), memory_mib_(memory_mib) {}
 
   std::filesystem::path input() const { return folder_.path() / kInput; }
-  // Throws if the disk is nearly full, or the folder has more files than any recording needs.
+  // Throws if the disk is nearly full.
+  void require_disk() const;
+  // The same, or if the folder has more files than any recording needs.
   void require_room() const;
 
   // Gives a lecture's recording, captions, chapters and sources, with their files in `draft`.

@@ -137,5 +137,15 @@ TEST_F(WatchedRun, EndsOneThatIsSilentOrSlowOrUnwanted) {
   EXPECT_EQ(run("sleep 600", {1h, 1h}, unwanted.get_token()), Ending::kStopped);
 }
 
+TEST_F(WatchedRun, EndsOneWhoseProcessesTogetherAreTooManyOrTooLarge) {
+  const auto each = [](const std::string& command) {
+    return "for i in 1 2 3 4; do (" + command + " &); done; sleep 600";
+  };
+  EXPECT_EQ(run(each("sleep 600"), {1min, 1min, UINT64_MAX, 4}), Ending::kTooLarge);
+  const std::string holds_20_mib = "dd if=/dev/zero bs=20M | sleep 600";
+  EXPECT_EQ(run(each(holds_20_mib), {1min, 1min, 50 << 20}), Ending::kTooLarge);
+  EXPECT_EQ(run(each(holds_20_mib), {2s, 1min, 100 << 20, 16}), Ending::kOutOfTime);
+}
+
 }  // namespace
 }  // namespace convoy::sandbox
