@@ -38,13 +38,24 @@ The checks are in `Storage`, so that no route can forget them. Every write to a 
 | Name the lectures that open again | A warning keeps no exam closed |
 | **Hide and name them, with an edition above the new generation, which is announced first** | The cluster does not know whom a closing shut out, so it shuts out all. An edge whose copy lacks the new description goes on refusing |
 
-A deleted lecture comes back as it was, since that is what an operator puts it back for.
+A deleted lecture comes back, since that is what an operator puts it back for.
+
+## Closings are never forgotten
+
+At first a generation made nodes forget every closing, so the command had to find each one first. It missed those of earlier generations, those past the last 500, and those that a bucket did not show yet.
+
+| Design | Verdict |
+|---|---|
+| Remember the newest closing that was dropped, and warn of a backup from before it | It cannot say which lectures, and hiding all would be worse |
+| Each edge keeps all closings on its own disk | Neither the command nor a new edge would know them |
+| **One number for each lecture, which only rises, and travels with the editions** | What the command misses is refused, and not opened. It takes 11 bytes a lecture |
+
+Deletions are left out, as putting a lecture back undoes them. The cost in time was not measured with many closings.
 
 ## Left
 
-- An ingest into a restored library, while no node answers, can reuse an id. Nothing that runs knows better.
+- An ingest into a restored library, while no node answers or has its disk on that machine, can reuse an id.
 - Nodes with no `data` folder forget all this if all stop at once.
-- A generation forgets the closings that the backup had. A second restore, of an older backup, opens those unnamed.
 - Before a cluster's first lecture there is no identity, so a bare mount point is not noticed.
 
 Only the designs in bold were built.

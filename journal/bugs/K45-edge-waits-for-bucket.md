@@ -17,4 +17,8 @@ An independent tester (a model) found it, and wrote this account. No fix has bee
 
 **How ordinary.** A restart during an outage of the bucket.
 
+**Why it stays.** An edge decides who may watch. A lecture that is hidden while no edge or director runs is confirmed, and is then known to the bucket alone.
+An edge that starts without the bucket has the same disk, and hears the same from others, whether or not that happened. So it could serve from kept descriptions only by opening such a lecture.
+Where a director has run throughout, its word would do. That needs proof of its unbroken run, and every description on each edge's disk, and was not built.
+
 **Test.** `tests/open_bugs/cluster/K45-edge-waits-for-bucket`, which is expected to fail.

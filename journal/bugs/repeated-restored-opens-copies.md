@@ -1,6 +1,6 @@
 # A second `lectures restored` opened a hidden lecture at nodes with a copy
 
-**State:** partly fixed
+**State:** fixed
 
 **Cost:** copies of a folder need such a lecture's description again before its teachers can watch it there
 
@@ -8,6 +8,7 @@
 
 **Cause.** The hidden description no longer preceded its closing, so the second run skipped it, and its generation made nodes forget the closing.
 
-**Fix.** A lecture whose last edit hid it from all, as the command does, is hidden again above the new generation, and that is announced as a closing. Any other edit between the runs must reach the copies first, as the command requires of the whole folder.
+**Fix.** [Closings outlast generations](../the-clusters-library.md#closings-are-never-forgotten), so no run makes a node forget one.
+The first fix hid a lecture again if its last edit had hidden it. Any other edit between the runs defeated that, and it is gone.
 
-**Test.** `test_a_repeated_command_opens_nothing_at_an_edge_with_an_old_copy` in `tests/library/test_own_library.py`.
+**Test.** `test_three_runs_after_a_restore_open_nothing_at_an_edge_with_an_old_copy` in `tests/library/test_own_library.py`, which has such an edit.

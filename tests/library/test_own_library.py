@@ -94,6 +94,60 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.assertGreater(self.ingest(), uploaded)
         self.cluster.run("lectures", "restored")
 
+    def test_a_stopped_clusters_disks_keep_its_ids_and_closings(self):
+        hidden = self.lecture()
+        backup = self.back_up()
+        lost = self.lecture()
+        for lecture in hidden, lost, hidden:
+            self.assertTrue(self.edit(lecture, {"release": "never"}).json["confirmed"])
+        # A node writes its memory a moment after it has confirmed.
+        memories = lambda: [file.read_bytes() for file in self.cluster.folder.glob("data/edge-*/last-heard")]
+        closed = int(self.overview()["lectures"][1]["revision"]).to_bytes(8, "little")
+        wait_until("an edge's disk", lambda: any(closed in memory for memory in memories()))
+        self.cluster.stop()
+        try:
+            self.put_back(backup)
+            self.assertGreater(self.ingest(), lost)
+            self.assertIn("lacks the newest", self.cluster.run("lectures", "edit", hidden, "--title", "New", check=False).stderr)
+        finally:
+            self.cluster.start()
+            self.cluster.run("lectures", "restored")
+
+    def test_known_bug_an_id_is_used_again_where_no_node_answers_or_has_its_disk(self):
+        """journal/bugs/K20-restore-while-down-reuses-id.md"""
+        lost = self.lecture()
+        elsewhere = self.folder / "elsewhere"
+        shutil.copytree(self.back_up(), elsewhere, ignore=shutil.ignore_patterns(str(lost)))
+        (elsewhere / f"ids/{lost - 1}").mkdir(parents=True, exist_ok=True)
+        settings = self.cluster.folder / "elsewhere.toml"
+        settings.write_text(f'version = 1\nkeys.folder = "keys"\nlibrary.folder = "{elsewhere}"\ncluster.directors = ["127.0.0.1:9"]\n')
+        self.assertEqual(self.ingest("--config", settings), lost)
+
+    def test_a_second_restore_of_an_older_backup_opens_nothing(self):
+        lecture = self.lecture()
+        older = self.back_up().rename(self.folder / "older")
+        self.edit(lecture, {"release": "never"})
+        self.assertNotIn(str(lecture), self.cluster.run("lectures", "restored").stderr)
+        self.put_back(older)
+        self.assertIn(str(lecture), self.cluster.run("lectures", "restored").stderr)
+        self.await_status(self.teacher, lecture, 200)
+        self.assertEqual(self.watch(self.student, lecture).status, 403)
+
+    def test_a_restore_opens_nothing_after_any_number_of_closings(self):
+        first, later = self.lecture(), self.lecture()
+        backup = self.back_up()
+        for lecture in first, later:
+            self.edit(lecture, {"release": "never"})
+        lectures = self.cluster.folder / "library/lectures"
+        for twin in range(later + 1, later + 600):
+            shutil.copytree(lectures / str(later), self.folder / "twin", copy_function=os.link).rename(lectures / str(twin))
+        self.await_status(self.teacher, twin, 200)
+        self.assertTrue(self.edit(twin, {"trim": {"first": 50, "end": 200}}).json["confirmed"])
+        self.put_back(backup)
+        self.assertIn(str(first), self.cluster.run("lectures", "restored").stderr)
+        self.await_status(self.teacher, first, 200)
+        self.assertEqual(self.watch(self.student, first).status, 403)
+
     def test_a_restore_opens_nothing_that_was_hidden_since_the_backup(self):
         hidden, retitled = self.lecture(), self.lecture()
         backup = self.back_up()
@@ -127,8 +181,10 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         backup = self.back_up()
         self.edit(lecture, {"release": "never"})
         self.put_back(backup)
-        for _ in range(3):
+        for run in range(3):
             self.cluster.run("lectures", "restored")
+            if run == 1:
+                self.cluster.run("lectures", "edit", lecture, "--title", "New")
         edge = self.start_with("edge", backup)[0]
         self.assertIn(test_studio.ask(edge.port, self.student, "GET", f"/v1/lectures/{lecture}").status, (403, 503))
         self.await_status(self.teacher, lecture, 200)
@@ -223,6 +279,8 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
 class InABucket(InAFolder):
     make_cluster = vars(test_studio.InABucket)["make_cluster"]
     test_three_runs_after_a_restore_open_nothing_at_an_edge_with_an_old_copy = None  # Only folders have copies.
+    test_a_restore_opens_nothing_after_any_number_of_closings = None  # It copies folders.
+    test_known_bug_an_id_is_used_again_where_no_node_answers_or_has_its_disk = None
 
     def back_up(self):
         backup = self.folder / self.course
@@ -263,8 +321,7 @@ class InABucket(InAFolder):
                 self.await_status(self.teacher, lecture, 200)
                 self.assertEqual(self.watch(self.student, lecture).status, 403)
 
-    def test_known_bug_a_restore_opens_a_lecture_that_listings_miss_too(self):
-        """journal/bugs/restored-trusts-lagging-read.md"""
+    def test_a_restore_opens_no_lecture_that_listings_miss_too(self):
         lecture = self.ingest()
         backup = self.back_up()
         self.cluster.run("lectures", "edit", lecture, "--release", LATER)
@@ -273,11 +330,34 @@ class InABucket(InAFolder):
         def lag(request):
             if request.line == f"GET descriptions/{lecture}":
                 return 404, b"<Error><Code>NoSuchKey</Code></Error>"
-            if request.line.endswith(f"prefix=descriptions%2F{lecture}"):
+            if "prefix=descriptions%2F" in request.line:
                 return 200, b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
 
         self.assertNotIn(str(lecture), self.cluster.run("lectures", "restored", via=Meddler(self.store.port, lag)).stderr)
-        self.await_status(self.student, lecture, 200)
+        self.assertEqual(self.watch(self.student, lecture).status, 503)
+        self.assertIn(str(lecture), self.cluster.run("lectures", "restored").stderr)
+        self.await_status(self.teacher, lecture, 200)
+        self.assertEqual(self.watch(self.student, lecture).status, 403)
+
+    def test_a_removal_deletes_the_original_though_its_first_reads_lag(self):
+        outcome = self.outcome(self.upload(self.video))
+        misses = [(404, b"<Error><Code>NoSuchKey</Code></Error>")]
+        way = Meddler(self.store.port, lambda request: misses.pop() if misses and request.line == f"GET descriptions/{outcome['lecture']}" else None)
+        self.cluster.run("lectures", "remove", outcome["lecture"], via=way)
+        self.assertEqual((misses, self.store.keys(f"originals/{outcome['id']}")), ([], []))
+
+    def test_an_edit_that_is_overtaken_and_then_fails_leaves_no_files(self):
+        lecture = self.lecture()
+        rivals = [lambda: self.edit(lecture, {"removed": True})]
+        files = self.store.keys(f"lectures/{lecture}/")
+
+        def overtake(request):
+            if rivals and request.line == f"PUT descriptions/{lecture}":
+                rivals.pop()()
+
+        replaced = self.cluster.run("lectures", "replace", lecture, self.folder / "recording", via=Meddler(self.store.port, overtake), check=False)
+        self.assertIn("has removed it", replaced.stderr)
+        self.assertEqual((rivals, self.store.keys(f"lectures/{lecture}/")), ([], files))
 
     def test_a_write_that_a_gateway_repeats_keeps_its_files_though_reads_lag(self):
         lecture = self.ingest()

@@ -429,7 +429,8 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
   // Writes that were overtaken, perhaps only after they were made and their answer was lost.
   std::vector<EditionNumber> overtaken;
   bool removed = false;
-  bool offered = false;  // A description that names the uploaded files may have been written.
+  // The editions over which a description that names the uploaded files may have been written.
+  std::vector<EditionNumber> offered_over;
   const Editions known = ask_cluster();
   Lecture lecture;
   try {
@@ -443,6 +444,9 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
         return before.edits_since(number).has_value();
       };
       if (std::ranges::any_of(overtaken, made)) break;
+      // Only one write can follow an edition, and that was another's.
+      std::erase_if(offered_over,
+                    [&](EditionNumber number) { return before.edits_since(number) > 0U; });
       files.merge(lecture.files());
       edit(lecture);
       for (const std::string& file : lecture.files()) {
@@ -451,7 +455,7 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
         writer_.upload(file_key(id, file), draft.path() / file);
       }
       const auto next = [&](EditionNumber generation) {
-        offered = true;
+        offered_over.push_back(before.edition.number);
         lecture.follow(before, generation);
         return lecture;
       };
@@ -462,10 +466,11 @@ Lecture Bucket::change(LectureId id, const Draft& draft, const Edit& edit) const
   } catch (const s3::Unavailable& error) {
     if (!overtaken.empty()) throw UnknownOutcome(id, error.what());
     // Only the log's write can be undecided here, and the store may well answer.
-    if (!offered && dynamic_cast<const s3::Undecided*>(&error) != nullptr) discard(id, uploaded);
+    if (offered_over.empty() && dynamic_cast<const s3::Undecided*>(&error) != nullptr)
+      discard(id, uploaded);
     throw;
   } catch (const std::exception&) {
-    if (!offered || removed || claim_of(id) == kRemoved) discard(id, uploaded);
+    if (offered_over.empty() || removed || claim_of(id) == kRemoved) discard(id, uploaded);
     throw;
   }
   discard(id, files, lecture.files());

@@ -73,6 +73,7 @@ void CatalogueScanner::learn(const Editions& editions) {
     told_ = true;
   }
   if (editions.generation > generation_) begin_generation(editions.generation);
+  touched_ |= !known_.merge_closings(editions).empty();
   for (const auto& [id, edition] : editions.lectures) {
     if (edition.number < generation_) continue;
     Entry& entry = entries_[id];
@@ -89,6 +90,7 @@ void CatalogueScanner::keep_to(LibraryId library) {
   if (before == 0 || before == library) return;
   latest_ = std::make_shared<const Catalogue>();
   entries_.clear();
+  known_ = {};
   suspected_.clear();
   mark_.reset();
   listed_ = false;
@@ -99,15 +101,28 @@ void CatalogueScanner::keep_to(LibraryId library) {
 void CatalogueScanner::check_identity(const std::string& mark) {
   if (storage_.remote() && mark == mark_) return;
   LibraryId found = storage_.identity(mark);
-  if (found == kUnnamedLibrary && library_ != found && !storage_.remote()) {
-    // A folder that is being copied need not have its identity until it has a description.
-    const auto undescribed = [](const auto& entry) { return entry.second.empty(); };
-    if (std::ranges::all_of(storage_.stamps(), undescribed)) return;
-    found = storage_.identity(mark);
-  }
+  if (found == kUnnamedLibrary && library_ != found && !storage_.remote())
+    found = identity_by_descriptions(mark);
   if (found == 0) return;
   if (told_ && found != library_) throw ForeignLibrary(storage_.name(), found);
   keep_to(found);
+}
+
+// It may be a copy that has not got that file yet.
+LibraryId CatalogueScanner::identity_by_descriptions(const std::string& mark) {
+  if (described_.first == mark && described_.second != 0) return described_.second;
+  Storage::Stamps all = storage_.stamps();
+  std::erase_if(all, [](const auto& entry) { return entry.second.empty(); });
+  if (all.empty()) return 0;
+  for (const Storage::Stamps& wanted : {Storage::Stamps{*all.begin()}, all}) {
+    for (const Reading& reading : reader_.read(wanted).readings) {
+      if (!reading.lecture) continue;
+      if (reading.lecture->library == 0) return storage_.identity(mark);
+      described_ = {mark, reading.lecture->library};
+      return described_.second;
+    }
+  }
+  return 0;
 }
 
 bool CatalogueScanner::note(Entry& entry, const Edition& edition) const {
@@ -299,7 +314,8 @@ void CatalogueScanner::take(Reading reading) {
 }
 
 void CatalogueScanner::take_description(Entry& entry, std::shared_ptr<const Lecture> lecture,
-                                        const std::string& stamp) const {
+                                        const std::string& stamp) {
+  touched_ |= !known_.merge_closings({.lectures = {{lecture->id, lecture->edition}}}).empty();
   const bool same = !entry.outdated && entry.stamp == stamp && entry.lecture &&
                     entry.lecture->edition == lecture->edition;
   entry.stamp = stamp;
@@ -353,14 +369,17 @@ void CatalogueScanner::publish(std::optional<std::string> trouble) {
   }
   Catalogue catalogue{.trouble = std::move(trouble), .listed = listed};
   if (!entries_.empty()) highest_lecture_ = std::max(highest_lecture_, entries_.rbegin()->first);
-  Editions editions{
-      .generation = generation_, .library = library_, .highest_lecture = highest_lecture_};
+  Editions editions{.generation = generation_,
+                    .library = library_,
+                    .highest_lecture = highest_lecture_,
+                    .closings = known_.closings};
   for (const auto& [id, entry] : entries_) {
     editions.lectures.emplace_hint(editions.lectures.end(), id, entry.newest);
-    if (entry.behind) catalogue.behind.insert(id);
+    const bool reopened = entry.lecture && entry.lecture->precedes(known_.closing_of(id));
+    if (entry.behind || reopened) catalogue.behind.insert(id);
     if (entry.removed || !listed) continue;
     if (entry.outdated || !entry.lecture || entry.replaced() ||
-        (heed_closings_ && entry.place < entry.newest.closed)) {
+        (heed_closings_ && (reopened || entry.place < entry.newest.closed))) {
       catalogue.unreadable.insert(id);
     } else {
       auto& shelf = entry.lecture->binned == 0 ? catalogue.lectures : catalogue.binned;

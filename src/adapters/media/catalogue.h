@@ -76,6 +76,8 @@ class CatalogueScanner {
   void keep_to(LibraryId library);
   // Throws ForeignLibrary.
   void check_identity(const std::string& mark);
+  // Of a folder that has files of lectures, but no identity. 0 while it has no description.
+  LibraryId identity_by_descriptions(const std::string& mark);
   void begin_generation(EditionNumber generation);
   void follow(const std::string& mark);
   void list_if_due(bool changes_known);
@@ -88,7 +90,7 @@ class CatalogueScanner {
   bool read(const std::set<LectureId>& ids);
   void take(Reading reading);
   void take_description(Entry& entry, std::shared_ptr<const Lecture> lecture,
-                        const std::string& stamp) const;
+                        const std::string& stamp);
   void take_absence(Entry& entry, std::optional<EditionNumber> removal) const;
   // True if that is news.
   bool note(Entry& entry, const Edition& edition) const;
@@ -100,13 +102,15 @@ class CatalogueScanner {
   DescriptionReader reader_{storage_};
   std::shared_ptr<const Catalogue> latest_ = std::make_shared<const Catalogue>();
   std::map<LectureId, Entry> entries_;
+  Editions known_;  // Only its closings are kept.
   bool listed_ = false;
   bool touched_ = false;   // The entries may differ from `latest_`.
   bool settled_ = false;   // No entry was outdated, and none has changed since.
   LibraryId library_ = 0;  // Whose lectures the entries are.
   bool told_ = false;      // The cluster has named that library, so no other is read.
   LectureId highest_lecture_ = 0;
-  std::set<LectureId> suspected_;  // To be read, and to stay as they are until then.
+  std::pair<std::string, LibraryId> described_;  // What descriptions named, at that mark.
+  std::set<LectureId> suspected_;                // To be read, and to stay as they are until then.
   EditionNumber generation_ = 0;
   LectureId last_reread_ = 0;
   std::optional<std::string> mark_;

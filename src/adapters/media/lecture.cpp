@@ -28,7 +28,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copies, file, cut, texts, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, courses, release, recording,
                                                 captions, chapters, sources, former_courses, edits,
                                                 edition, owner, listings, trim, trim_moved_by,
-                                                original, downloads, copies, binned, revision)
+                                                original, downloads, copies, binned, revision,
+                                                library)
 
 namespace {
 
@@ -52,6 +53,7 @@ constexpr const char* kSoundAlone = "sound_alone";
 
 json fields_of(const Lecture& lecture) {
   json fields = lecture;
+  if (lecture.library == 0) fields.erase("library");
   if (lecture.copies.file.empty()) fields.erase("copies");
   if (!lecture.trimmed() || lecture.trim_moved_by == 0) fields.erase("trim_moved_by");
   if (const auto sound_alone = sound_rendition(lecture.recording)) {

@@ -101,6 +101,8 @@ struct Lecture {
   Edition edition;  // Release 0.4.0 and those before it write none.
   // The number of its latest edition that somebody decided on, as nobody does on new copies.
   EditionNumber revision = 0;
+  // Of the folder that it was published in, for a copy that lacks `identity`. 0 if that has none.
+  LibraryId library = 0;
 
   // A description with any of these is of format 3, which release 0.4.0 neither serves nor edits.
   std::string owner;                        // Read it through owning_course().

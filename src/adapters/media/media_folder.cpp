@@ -156,7 +156,9 @@ LectureId MediaFolder::publish(const Draft& draft, const Lecture& lecture) const
   const fs::path whole = draft.path() / "whole";
   fs::create_directory(whole);
   for (const std::string& file : lecture.files()) fs::rename(draft.path() / file, whole / file);
+  name_if_new();
   Lecture first = lecture;
+  first.library = number_in(local_folder() / kIdentityFile);
   first.follow(lecture, generation());
   write_file(whole / kDescriptionFile, encode(first));
   for (const auto& file : fs::directory_iterator(whole)) sync_to_disk(file);

@@ -102,6 +102,7 @@ Editions Storage::ask_cluster() const {
 }
 
 bool Storage::is_behind(const Lecture& lecture, const Editions& known, EditionNumber generation) {
+  if (lecture.precedes(known.closing_of(lecture.id))) return true;
   const auto newest = known.lectures.find(lecture.id);
   return newest != known.lectures.end() && newest->second.number >= generation &&
          lecture.precedes(newest->second.number);

@@ -33,10 +33,13 @@ bool was_removed(const media::Storage& storage, LectureId id) {
          storage.removal_of(id);
 }
 
-std::string Deletions::record_for(LectureId id) const try {
-  const media::Lecture lecture = storage_.describe(id);
+std::optional<std::string> Deletions::record_for(LectureId id) const try {
+  const media::Lecture lecture = storage_.describe_with_stamp(id).first;
   return lecture.original.empty() && lecture.binned != 0 ? kNoOriginal : lecture.original;
 } catch (const media::NoSuchLecture&) {
+  // A later read might find it, and nothing would then lead to its original.
+  if (!storage_.confirm_read(id, std::nullopt)) return std::nullopt;
+  if (storage_.remote()) throw;
   return "";
 } catch (const s3::Unavailable&) {
   throw;
@@ -48,8 +51,13 @@ std::string Deletions::record_for(LectureId id) const try {
 }
 
 Edition Deletions::begin(LectureId id) const {
-  if (const std::string record = record_for(id); !record.empty())
-    objects_.put_if(key_of(id), record, std::nullopt);
+  std::string record;
+  outwait_lag("lecture " + std::to_string(id), [&] {
+    const auto read = record_for(id);
+    record = read.value_or("");
+    return read.has_value();
+  });
+  if (!record.empty()) objects_.put_if(key_of(id), record, std::nullopt);
   return storage_.remove(id);
 }
 
@@ -66,7 +74,7 @@ bool Deletions::finish(LectureId id) const {
   const auto record = objects_.get(key_of(id));
   if (!record) return true;
   if (!is_gone(id)) return false;
-  if (record->bytes != kNoOriginal && !release_original(record->bytes)) return false;
+  if (record->bytes != kNoOriginal && !release_original(record->bytes, id)) return false;
   abandon(id);
   return true;
 }
@@ -81,9 +89,9 @@ std::vector<LectureId> Deletions::unfinished() const {
 
 void Deletions::abandon(LectureId id) const { objects_.remove(key_of(id)); }
 
-bool Deletions::release_original(const std::string& upload) const {
+bool Deletions::release_original(const std::string& upload, LectureId gone) const {
   const auto catalogue = look_();
-  if (lecture_of(upload, *catalogue) != 0) return true;
+  if (const LectureId made = lecture_of(upload, *catalogue)) return made != gone;
   if (catalogue->trouble || !catalogue->unreadable.empty()) return false;
   uploads_.delete_original(upload);
   return true;

@@ -29,12 +29,13 @@ class Deletions {
   // For one whose lecture was never removed, or was put back.
   void abandon(LectureId id) const;
 
-  // Deletes it, unless a lecture was made of it. False, and no change, if that is not known.
-  bool release_original(const std::string& upload) const;
+  // Deletes it, unless a lecture was made of it. False, and no change, if that is not known,
+  // as when reads still show the lecture that is `gone`.
+  bool release_original(const std::string& upload, LectureId gone = 0) const;
 
  private:
-  // Empty if it needs none.
-  std::string record_for(LectureId id) const;
+  // Empty if it needs none, and nothing if the read has lagged.
+  std::optional<std::string> record_for(LectureId id) const;
   bool is_gone(LectureId id) const;
 
   const media::Storage& storage_;

@@ -8,6 +8,7 @@
 #include "adapters/net/event_loop.h"
 #include "app/commands/admin_client.h"
 #include "protocol/routing/edition_inquiry.h"
+#include "protocol/routing/member_memory.h"
 
 namespace convoy {
 namespace {
@@ -45,6 +46,17 @@ std::optional<Editions> hear(const Config& config, const std::vector<Address>& n
   return hearing.inquiry.heard();
 }
 
+// What those of the nodes whose disks are on this machine knew when they stopped.
+Editions remembered_here(const Config& config) {
+  Editions known;
+  for (const auto& [name, node] : config.nodes) {
+    const std::filesystem::path file = node.data / MemberMemory::kFile;
+    if (!node.data.empty() && exists(file))
+      known.merge(MemberMemory::decode(read_file(file)).editions);
+  }
+  return known;
+}
+
 }  // namespace
 
 std::optional<Editions> ask_for_editions(const Config& config) {
@@ -62,14 +74,16 @@ Editions ClusterInquiry::ask() {
   const std::scoped_lock lock(mutex_);
   if (const Time began = net::EventLoop::now(); began >= rest_until_) {
     try {
-      if (auto known = ask_for_editions(config_)) {
+      auto known = ask_for_editions(config_);
+      if (!known && unheard_ == Unheard::kGoOn) known = remembered_here(config_);
+      if (known) {
         // A director that has just started may know less than the last.
         if (heard_) known->merge(*heard_);
         library_ = known->library;
         heard_ = std::move(known);
       }
       if (const Time now = net::EventLoop::now();
-          now - began >= EditionInquiry::kPatience && (heard_ || unheard_ == Unheard::kGoOn))
+          now - began >= EditionInquiry::kPatience && heard_)
         rest_until_ = now + kRestAfterSilence;
     } catch (const std::exception& error) {
       if (unheard_ == Unheard::kRefuse) throw;

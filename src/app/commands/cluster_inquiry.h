@@ -15,7 +15,8 @@ std::optional<Editions> ask_for_editions(const Config& config);
 // The same, for a storage to heed. Settings that name no director have no cluster.
 class ClusterInquiry final : public media::ClusterKnowledge {
  public:
-  // Until some node has answered. Commands also fill the library of a cluster that does not run.
+  // Until some node has answered. Commands also fill the library of a cluster that does not run,
+  // and then go by what its nodes have left on this machine.
   enum class Unheard : std::uint8_t { kRefuse, kGoOn };
 
   ClusterInquiry(Config config, Unheard unheard) : config_(std::move(config)), unheard_(unheard) {}

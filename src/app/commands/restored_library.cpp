@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "adapters/media/catalogue.h"
 #include "adapters/uploads/objects.h"
 #include "app/commands/cluster_inquiry.h"
 #include "app/commands/tell_edges.h"
@@ -17,15 +18,6 @@ Edition hide(const Storage& storage, LectureId id, EditionNumber generation) {
     lecture.set_release(kUnscheduled);
   };
   return storage.change(id, Storage::Draft(storage), edit).edition;
-}
-
-// An earlier run may have hidden it, and a copy of the folder may still lack that description.
-void keep_hidden(const Storage& storage, const Config& cluster, const Lecture& lecture,
-                 EditionNumber generation) {
-  Edition hidden = hide(storage, lecture.id, generation);
-  hidden.closed = hidden.number;
-  fmt::print(stderr, "Lecture {}, {:?}, stays hidden from all.\n", lecture.id, lecture.title);
-  announce_closing(cluster, lecture.id, hidden);
 }
 
 struct Reading {
@@ -46,38 +38,50 @@ Reading read_restored(const Storage& storage, LectureId id) try {
 
 // False if it has to read again, as what it read may be from before the restore.
 bool keep_closing(const Storage& storage, const Config& cluster, LectureId id,
-                  const Edition& newest, EditionNumber generation) {
+                  const Editions& known, EditionNumber generation) {
   const auto [lecture, stamp] = read_restored(storage, id);
   if (!lecture) return storage.confirm_read(id, stamp);
-  if (!lecture->precedes(newest.closed)) {
-    const bool just_hidden = lecture->edition.number == newest.closed &&
-                             lecture->release == kUnscheduled &&
-                             lecture->first_release() == kUnscheduled;
-    if (!just_hidden) return storage.confirm_read(id, stamp);
-    keep_hidden(storage, cluster, *lecture, generation);
-  } else if (newest.removed) {
-    fmt::print(stderr, "Lecture {}, {:?}, was deleted after the backup, and is back as it was.\n",
-               id, lecture->title);
-  } else {
-    const Edition hidden = hide(storage, id, generation);
-    fmt::print(stderr,
-               "Lecture {}, {:?}, was closed to some students after the backup. It is now hidden "
-               "from all, until it is released again.\n",
-               id, lecture->title);
-    if (hidden.closed == hidden.number) announce_closing(cluster, id, hidden);
-  }
+  const auto newest = known.lectures.find(id);
+  const bool put_back = newest != known.lectures.end() && newest->second.removed &&
+                        lecture->precedes(newest->second.closed);
+  if (put_back)
+    fmt::print(stderr, "Lecture {}, {:?}, was deleted after the backup, and is back.\n", id,
+               lecture->title);
+  if (!lecture->precedes(known.closing_of(id))) return put_back || storage.confirm_read(id, stamp);
+  const Edition hidden = hide(storage, id, generation);
+  fmt::print(stderr,
+             "Lecture {}, {:?}, was closed to some students after the backup. It is now hidden "
+             "from all, until it is released again.\n",
+             id, lecture->title);
+  if (hidden.closed == hidden.number) announce_closing(cluster, id, hidden);
   return true;
+}
+
+// Nodes refuse any that a lagging read hides from this, until it is run again.
+std::vector<LectureId> lectures_that_lack_a_closing(const Storage& storage, const Editions& known) {
+  CatalogueScanner scanner(storage);
+  scanner.learn({.closings = known.closings});
+  const auto catalogue = scanner.scan();
+  if (catalogue->trouble) throw std::runtime_error(*catalogue->trouble);
+  std::vector<LectureId> ids;
+  std::ranges::copy_if(catalogue->behind, std::back_inserter(ids),
+                       [&](LectureId id) { return known.closing_of(id) != 0; });
+  return ids;
 }
 
 // An edge that confirms the generation has heard these too.
 void keep_closings(const Storage& storage, const Config& cluster, const Editions& known,
                    EditionNumber generation) {
-  for (const auto& each : known.lectures) {
-    if (each.second.closed == 0) continue;
-    uploads::outwait_lag(fmt::format("a new description of lecture {}", each.first), [&] {
-      return keep_closing(storage, cluster, each.first, each.second, generation);
-    });
+  std::set<LectureId> kept;
+  const auto keep = [&](LectureId id) {
+    if (!kept.insert(id).second) return;
+    uploads::outwait_lag(fmt::format("a new description of lecture {}", id),
+                         [&] { return keep_closing(storage, cluster, id, known, generation); });
+  };
+  for (const auto& [id, edition] : known.lectures) {
+    if (edition.closed != 0) keep(id);
   }
+  std::ranges::for_each(lectures_that_lack_a_closing(storage, known), keep);
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ class KeptFile {
 class MemoryFile {
  public:
   explicit MemoryFile(const std::filesystem::path& folder)
-      : file_(folder, "last-heard", "the director's last word") {}
+      : file_(folder, MemberMemory::kFile, "the director's last word") {}
 
   MemberMemory read() const;
   void write(const MemberMemory& memory) { file_.write(memory.encode()); }

@@ -52,12 +52,37 @@ Editions Editions::merge(const Editions& other) {
   for (const auto& [id, edition] : other.lectures) {
     if (Edition& own = lectures[id]; own.merge(edition, generation)) news.lectures[id] = own;
   }
+  news.closings = merge_closings(other);
   trim();
   std::erase_if(news.lectures, [&](const auto& entry) { return !lectures.contains(entry.first); });
   if (news.empty()) return news;
   news.library = library;
   news.adopted = adopted;
   return news;
+}
+
+std::map<LectureId, EditionNumber> Editions::merge_closings(const Editions& other) {
+  std::map<LectureId, EditionNumber> news;
+  auto next = closings.begin();  // Both are in order, so a long list takes one pass.
+  const auto raise = [&](LectureId id, EditionNumber number) {
+    next = closings.try_emplace(next, id);
+    if (number > next->second) news[id] = next->second = number;
+    ++next;
+  };
+  for (const auto& [id, number] : other.closings) raise(id, number);
+  for (const auto& [id, edition] : other.lectures) {
+    if (edition.closed != 0 && !edition.removed) raise(id, edition.closed);
+  }
+  while (closings.size() > kClosingsKept) {
+    news.erase(closings.begin()->first);
+    closings.erase(closings.begin());
+  }
+  return news;
+}
+
+EditionNumber Editions::closing_of(LectureId id) const {
+  const auto found = closings.find(id);
+  return found == closings.end() ? 0 : found->second;
 }
 
 LectureId Editions::last_lecture() const {

@@ -35,6 +35,8 @@ struct Edition {
 struct Editions {
   // Of each of the two kinds, so that no number of harmless changes pushes a closing out.
   static constexpr std::size_t kKept = 500;
+  // So many fill a third of a message between nodes.
+  static constexpr std::size_t kClosingsKept = 500'000;
   static constexpr EditionNumber kSettled = 1;
 
   // Where the order began anew, after the library was restored. Lower numbers count as 0.
@@ -46,9 +48,16 @@ struct Editions {
   EditionNumber adopted = 0;
   // It outlasts generations and libraries, as tokens and places do. Read it through last_lecture().
   LectureId highest_lecture = 0;
+  // Every lecture's last closing but a removal, which putting the lecture back undoes. They outlast
+  // generations, so that no restore and no old copy opens what was closed.
+  std::map<LectureId, EditionNumber> closings;
 
   // Returns what was new here, and is kept. Of two libraries, the one that was adopted later stays.
   Editions merge(const Editions& other);
+  // Merges only the other's closings, also those among its `lectures`. Returns those that were new.
+  std::map<LectureId, EditionNumber> merge_closings(const Editions& other);
+  // 0 if none is known.
+  EditionNumber closing_of(LectureId id) const;
   bool agrees_with(LibraryId other) const { return library == 0 || other == 0 || library == other; }
   void forget_library() { *this = {.highest_lecture = adopted == 0 ? 0 : last_lecture()}; }
   // No new lecture may have an id up to this.

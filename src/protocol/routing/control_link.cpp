@@ -294,6 +294,10 @@ Editions encode(const convoy::Editions& editions) {
     entry.set_removed(edition.removed);
     entry.set_recording(edition.recording);
   }
+  for (const auto& [id, number] : editions.closings) {
+    message.add_closed_lectures(id);
+    message.add_closings(number);
+  }
   return message;
 }
 
@@ -305,6 +309,10 @@ convoy::Editions decode(const Editions& message) {
   for (const Edition& entry : message.lectures()) {
     editions.lectures[entry.lecture()] = {entry.number(), entry.closed(), entry.removed(),
                                           entry.recording()};
+  }
+  for (int at = 0; at < std::min(message.closed_lectures_size(), message.closings_size()); ++at) {
+    editions.closings.emplace_hint(editions.closings.end(), message.closed_lectures(at),
+                                   message.closings(at));
   }
   return editions;
 }

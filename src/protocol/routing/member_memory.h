@@ -9,6 +9,8 @@ namespace convoy {
 
 // What a node's next process needs while it hears no director.
 struct MemberMemory {
+  static constexpr const char* kFile = "last-heard";  // In the node's data folder.
+
   ClusterMap map;  // The nodes alone, with no passing marks. No director takes over its version, 0.
   bool drain_ordered = false;
   std::uint64_t order_version = 0;

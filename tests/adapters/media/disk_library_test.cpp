@@ -445,7 +445,10 @@ TEST_F(CatalogueScannerTest, AnOlderCopyOfTheFolderCountsOnlyInANewGeneration) {
   EXPECT_EQ(scanner.scan()->lectures.size(), 1);
   EXPECT_EQ(scanner.scan()->behind, (std::set{ids[0], ids[1], later}));
   folder.begin_generation(scanner.scan()->editions->highest(), later);
-  const auto restored = scanner.scan();
+  EXPECT_EQ(scanner.scan()->behind, std::set{ids[0]}) << "its closing outlasts the generation";
+  EXPECT_TRUE(scanner.scan()->unsure_of(ids[0]));
+  folder.change(ids[0], Storage::Draft(folder), [](Lecture&) {});
+  const auto restored = soon(scanner);
   EXPECT_TRUE(restored->lectures.at(ids[0])->released());
   EXPECT_TRUE(restored->find(ids[1]));
   EXPECT_FALSE(restored->unsure_of(later) || restored->complaint());

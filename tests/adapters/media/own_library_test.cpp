@@ -27,6 +27,17 @@ class OwnLibraryTest : public ScratchTest {
  protected:
   OwnLibraryTest() { writer.heed(cluster); }
   void tell_cluster() { cluster->known.merge(*CatalogueScanner(folder).scan()->editions); }
+  // As release 0.5.0 would have left it.
+  void make_old(const MediaFolder& library) const {
+    fs::remove(library.local_folder() / "identity");
+    Lecture lecture = library.describe(id);
+    lecture.library = 0;
+    write_file(library.path_of(id) / "lecture.json", encode(lecture));
+  }
+  void hide(const MediaFolder& library) const {
+    library.change(id, Storage::Draft(library),
+                   [](Lecture& lecture) { lecture.set_release(kUnscheduled); });
+  }
 
   const std::shared_ptr<MadeUpCluster> cluster = std::make_shared<MadeUpCluster>();
   MediaFolder writer{folder.local_folder()};
@@ -47,7 +58,7 @@ TEST_F(OwnLibraryTest, NothingIsWrittenUnderAMountThatWasLost) {
 
 TEST_F(OwnLibraryTest, AnEarlierReleasesLibraryKeepsOneIdentityThatNoNewOneHas) {
   EXPECT_GT(folder.identity(""), kUnnamedLibrary);
-  fs::remove(scratch / "media" / "identity");
+  make_old(folder);
   tell_cluster();
   EXPECT_EQ(writer.claim_id(), id + 1);
   folder.begin_generation(0, 0);
@@ -57,7 +68,6 @@ TEST_F(OwnLibraryTest, AnEarlierReleasesLibraryKeepsOneIdentityThatNoNewOneHas) 
 TEST_F(OwnLibraryTest, ACopyWithNoDescriptionYetIsNotTakenForAnEarlierReleasesLibrary) {
   const LibraryId own = folder.identity("");
   fs::rename(scratch / "media" / "identity", scratch / "identity");
-  EXPECT_EQ(CatalogueScanner(folder).scan()->editions->library, kUnnamedLibrary);
   fs::rename(folder.path_of(id) / "lecture.json", scratch / "description");
   CatalogueScanner scanner(folder);
   EXPECT_EQ(scanner.scan()->editions->library, 0U);
@@ -67,6 +77,47 @@ TEST_F(OwnLibraryTest, ACopyWithNoDescriptionYetIsNotTakenForAnEarlierReleasesLi
   fs::rename(scratch / "description", folder.path_of(id) / "lecture.json");
   scanner.distrust_mark();
   EXPECT_TRUE(scanner.scan()->find(id));
+}
+
+TEST_F(OwnLibraryTest, ACopyWhoseDescriptionsComeBeforeItsIdentityIsStillThatLibrary) {
+  const LibraryId own = folder.identity("");
+  fs::remove(scratch / "media" / "identity");
+  const auto catalogue = CatalogueScanner(folder).scan();
+  EXPECT_EQ(catalogue->editions->library, own);
+  EXPECT_TRUE(catalogue->find(id));
+  make_old(folder);
+  EXPECT_EQ(CatalogueScanner(folder).scan()->editions->library, kUnnamedLibrary);
+}
+
+TEST_F(OwnLibraryTest, NoGenerationLetsADescriptionFromBeforeAClosingBeServedOrEdited) {
+  const std::string open = folder.read(id, "lecture.json");
+  hide(folder);
+  tell_cluster();
+  write_file(folder.path_of(id) / "lecture.json", open);
+  folder.begin_generation(cluster->known.highest(), id);
+  tell_cluster();
+  CatalogueScanner scanner(folder);
+  scanner.learn(cluster->known);
+  EXPECT_TRUE(scanner.scan()->unsure_of(id));
+  EXPECT_THAT(scanner.scan()->complaint(), Optional(HasSubstr("convoy lectures restored")));
+  EXPECT_THROW(writer.change(id, Storage::Draft(writer), [](Lecture&) {}), std::runtime_error);
+  hide(folder);
+  scanner.distrust_mark();
+  EXPECT_TRUE(scanner.scan()->find(id));
+}
+
+// journal/bugs/K46-foreign-library-closes-lectures.md
+TEST_F(OwnLibraryTest, KnownBugOneOldLibraryClosesAnothersLecture) {
+  const MediaFolder trial(scratch / "trial");
+  fs::rename(scratch / "media", trial.local_folder());
+  ASSERT_EQ(publish(2), id);
+  make_old(folder);
+  make_old(trial);
+  hide(trial);
+  CatalogueScanner scanner(folder);
+  ASSERT_TRUE(scanner.scan()->find(id));
+  scanner.learn(*CatalogueScanner(trial).scan()->editions);
+  EXPECT_TRUE(scanner.scan()->unsure_of(id));
 }
 
 TEST_F(OwnLibraryTest, ANodeDropsWhatItReadFromAnotherLibraryUntilTheClusterAdoptsIt) {

@@ -70,6 +70,17 @@ TEST_F(SweepTest, OnlyWhatWasDiscardedOrLeftUnfinishedLosesItsOriginal) {
   EXPECT_EQ(uploads.list().size(), 2);
 }
 
+TEST_F(SweepTest, ADeletionIsNotOverWhileReadsStillShowItsLecture) {
+  const std::string upload = stored(State::kDone);
+  const LectureId id = publish(1, {.original = upload});
+  outdated = look();
+  command.begin(id);
+  EXPECT_FALSE(command.finish(id));
+  outdated = nullptr;
+  sweep.run();
+  EXPECT_EQ(original(upload), "");
+}
+
 TEST_F(SweepTest, OneThatFailedAsItWasPublishedKeepsItsOriginalOnlyIfItIsALecture) {
   const std::vector ids{stored(State::kDiscarded, 100'000), stored(State::kDiscarded, 100'001)};
   publish(1, {.original = ids[0]});

@@ -141,6 +141,25 @@ TEST_F(EditionsTest, AClosingFromARestoredLibraryIsRefusedUntilANewGeneration) {
   EXPECT_EQ(plane.admin("PUT", "editions/92/removes/100000").status, 200);
 }
 
+TEST_F(EditionsTest, AClosingOutlastsGenerationsRestartsAndAnyNumberOfOthers) {
+  unaware();
+  unaware("51/removes/100001");
+  Editions others;
+  for (LectureId id = kLecture + 2; id < kLecture + 2000; ++id) others.lectures[id] = {id, id};
+  plane.node("e0").library.read(others);
+  wait(1s);
+  unaware("500000/generation");
+  wait(1s);
+  for (const char* node : {"d0", "d1", "e0", "e1", "e2", "s0"}) plane.kill(node);
+  for (const char* node : {"d0", "e1"}) plane.start(node);
+  wait(15s);
+  EXPECT_EQ(known_at_start_of("e3"), Edition());
+  const Editions& known = *plane.node("e3").library.known;
+  EXPECT_EQ(known.closing_of(kLecture), kClosing.closed);
+  EXPECT_EQ(known.closing_of(kLecture + 1), 0U) << "a deleted lecture may be put back";
+  EXPECT_EQ(known.closings.size(), 1999U);
+}
+
 TEST_F(EditionsTest, ALargeLibraryCostsANodeABoundedListOnceAndPushesNoClosingOut) {
   unaware();
   Editions large;
