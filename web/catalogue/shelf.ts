@@ -89,10 +89,11 @@ export class Shelf {
     await this.progress.learn(this.shown.lectures);
     this.render();
     if (!this.shown.more || this.words || !this.hasCourses || parameter("lecture") !== null) return;
-    const all = this.further
-      ? undefined
-      : await this.fetchPages(MOST_PAGES_TO_CONTINUE).catch(() => undefined);
-    this.further ??= all?.lectures.slice(this.shown.lectures.length);
+    // One that is on offer may have been removed or hidden since.
+    if (!this.further || this.progress.unfinished(this.further).length > 0) {
+      const all = await this.fetchPages(MOST_PAGES_TO_CONTINUE).catch(() => undefined);
+      this.further = all?.lectures.slice(this.shown.lectures.length) ?? this.further;
+    }
     await this.progress.learn(this.further ?? []);
     this.render();
   }

@@ -28,6 +28,12 @@ export class Captions {
     this.box.lang = language;
   }
 
+  has(cues: VTTCue[], language: string): boolean {
+    const words = (all: VTTCue[]): string =>
+      JSON.stringify(all.map(({ startTime, endTime, text }) => [startTime, endTime, text]));
+    return language === this.language && words(cues) === words(this.cues);
+  }
+
   get language(): string {
     return this.box.lang;
   }

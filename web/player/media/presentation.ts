@@ -131,9 +131,14 @@ export class Presentation {
   }
 
   setLanguage(lecture: Lecture, wanted: string | undefined): void {
+    const describedAnew = lecture !== this.lecture;
     this.lecture = lecture;
     const language = captionLanguage(lecture, wanted);
-    if (language === this.language) return;
+    if (language === this.language) {
+      // The old words stay if that fails.
+      if (describedAnew && language) this.fetchCaptions(language).catch(() => undefined);
+      return;
+    }
     this.language = language;
     this.showCaptions([], "");
     if (language === undefined) this.stage.onMended("captions");
@@ -173,18 +178,27 @@ export class Presentation {
     if (this.drawsCaptions) this.painter.repaint();
   }
 
-  private async loadCaptions(language: string): Promise<void> {
+  private wants(language: string): boolean {
+    return !this.closed && this.language === language;
+  }
+
+  private async fetchCaptions(language: string): Promise<void> {
     const path = `lectures/${this.lecture.id}/captions?language=${encodeURIComponent(language)}`;
+    const file = await this.api.blob(path, "no-cache", () => this.wants(language));
+    const cues = await Captions.parse(file);
+    if (!this.wants(language)) return;
+    // Showing the same again would lose the student's place in the transcript.
+    if (!this.captions.has(cues, language)) this.showCaptions(cues, language);
+    this.stage.onMended("captions");
+  }
+
+  private async loadCaptions(language: string): Promise<void> {
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
-    const wanted = (): boolean => !this.closed && this.language === language;
-    while (wanted()) {
+    while (this.wants(language)) {
       try {
-        const cues = await Captions.parse(await this.api.blob(path, "default", wanted));
-        if (!wanted()) return;
-        this.showCaptions(cues, language);
-        return this.stage.onMended("captions");
+        return await this.fetchCaptions(language);
       } catch (error) {
-        if (!wanted()) return;
+        if (!this.wants(language)) return;
         if (error instanceof HttpError && error.status === 404) this.stage.onOutdated();
         else this.stage.onFailure("captions");
         await delay(backoff.afterFailure(RETRY_MS) - performance.now());

@@ -10,6 +10,7 @@ export class Device {
   private static inControl?: Device;
   private wakeLock?: Promise<WakeLockSentinel | undefined>;
   private announced = "";
+  private actions: [MediaSessionAction, MediaSessionActionHandler][] = [];
 
   constructor(private readonly commands: Commands) {}
 
@@ -38,20 +39,21 @@ export class Device {
     this.announced = "";
     const { commands } = this;
     navigator.mediaSession.metadata = new MediaMetadata({ title: session.lecture.title });
-    const actions: [MediaSessionAction, MediaSessionActionHandler][] = [
+    this.actions = [
       ["play", () => session.paused && commands.togglePlay()],
       ["pause", () => session.pause()],
       ["seekbackward", ({ seekOffset }) => commands.skip(-(seekOffset ?? SKIP_SECONDS))],
       ["seekforward", ({ seekOffset }) => commands.skip(seekOffset ?? SKIP_SECONDS)],
       ["seekto", ({ seekTime = 0 }) => session.seek(seekTime * FRAMES_PER_SECOND)],
     ];
-    for (const [action, run] of actions) navigator.mediaSession.setActionHandler(action, run);
+    for (const [action, run] of this.actions) navigator.mediaSession.setActionHandler(action, run);
   }
 
   private announce(session: Session | undefined): void {
     const { mediaSession } = navigator;
     if (!session) {
       Device.inControl = undefined;
+      for (const [action] of this.actions) mediaSession.setActionHandler(action, null);
       mediaSession.metadata = null;
       mediaSession.playbackState = "none";
       return;

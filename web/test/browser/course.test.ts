@@ -128,6 +128,15 @@ test("it offers to continue a lecture that lies beyond the first page", async (t
   const { page } = await open(t, options);
   assert.match((await page.locator("#begun a").getAttribute("href"))!, /100055/);
   assert.equal(await page.locator("#lectures li").count(), 48);
+
+  await page.route(/\/v1\/lectures\?/, async (route) => {
+    const response = await route.fetch();
+    const json = (await response.json()) as { lectures: { id: number }[] };
+    json.lectures = json.lectures.filter(({ id }) => id !== 100055);
+    await route.fulfill({ response, json });
+  });
+  await page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+  await page.locator("#continue").waitFor({ state: "hidden" });
 });
 
 test("a search finds what is spoken in the course, opens it there, and is there after Back", async (t) => {

@@ -57,6 +57,9 @@ test("the screen stays awake while it plays, and the system's controls work", as
   await viewer.until(() => painted.at(-1)!.frame > 750);
   await viewer.page.evaluate(() => mediaKeys.pause!({}));
   await viewer.until(() => player.paused && locksHeld === 0);
+  // Whatever plays next, such as HLS, gets the keys.
+  await viewer.page.evaluate(() => player.remove());
+  await viewer.until(() => Object.values(mediaKeys).every((run) => run === null));
 });
 
 test("a browser with no AudioDecoder plays the sound, in step, on either page", async (t) => {

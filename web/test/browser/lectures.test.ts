@@ -182,6 +182,23 @@ test("captions that were removed under an open page leave its menu", async (t) =
   assert(await viewer.page.getByText("Trying again").isHidden());
 });
 
+test("captions that were corrected under an open page show when the student returns to it", async (t) => {
+  const id = await cluster.convoy("ingest", record("slip.mp4", "color=red:s=160x90:d=120"));
+  const caption = async (words: string, title: string): Promise<void> => {
+    await writeFile(cluster.path("cues.srt"), `1\n00:00:00,000 --> 00:02:00,000\n${words}\n`);
+    const options = ["--captions", cluster.path("cues.srt"), "--language", "en", "--title", title];
+    await cluster.convoy("lectures", "edit", id, ...options);
+  };
+  await caption("On Monday", "First");
+  const viewer = await open(t, id, /First/);
+  await viewer.play();
+  await viewer.page.locator("#captions", { hasText: "On Monday" }).waitFor();
+  await caption("On Friday", "Second");
+  await open(t, id, /Second/);
+  await viewer.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+  await viewer.page.locator("#captions", { hasText: "On Friday" }).waitFor();
+});
+
 test("an open lecture's heading follows an edit when the student returns to the tab", async (t) => {
   const file = record("titled.mp4", "color=red:s=160x90:d=5");
   const id = await cluster.convoy("ingest", file, "--title", "Before");
