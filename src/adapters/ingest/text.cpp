@@ -56,7 +56,9 @@ std::string read_text(const fs::path& file, std::size_t max_bytes, const std::st
     text.clear();
     decoded.toUTF8String(text);
   }
-  text = boost::regex_replace(text, boost::regex("\r*\n|\r"), "\n");
+  text = boost::regex_replace(text, boost::regex("\r++\n?"), [](const boost::smatch& ends) {
+    return std::string(*std::prev(ends[0].second) == '\n' ? 1 : ends.length(), '\n');
+  });
   std::vector<std::string> lines;
   boost::split(lines, text, boost::is_any_of("\n"));
   for (std::size_t line = 0; line < lines.size(); ++line) {

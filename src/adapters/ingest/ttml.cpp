@@ -19,6 +19,9 @@ using Attributes = std::map<std::string, std::string>;
 
 constexpr double kNoEndSeconds = double{kMaxLectureFrames} / kFramesPerSecond;
 
+// Of a language or a part in an annotation, which every element within may have a copy of.
+constexpr std::size_t kLongestWord = 16;
+
 struct Face {
   const char* attribute;
   const char* value;
@@ -161,7 +164,7 @@ class Reader {
     if (name == "tt") clock_ = Clock(attributes);
     if (name == "style") styles_[value_of(attributes, "id")] = {element.faces, element.ruby};
     if (const std::string tag = value_of(attributes, "lang"); !tag.empty() && name != "span") {
-      element.language = boost::to_lower_copy(tag.substr(0, tag.find('-')));
+      element.language = boost::to_lower_copy(tag.substr(0, std::min(tag.find('-'), kLongestWord)));
       if (name == "div") divisions_.insert(tag);
     }
     if (divisions_.size() > 1) {
@@ -269,7 +272,7 @@ class Reader {
       const std::string own = value_of(attributes, kFaces[at].attribute);
       if (!own.empty()) faces[at] = own == kFaces[at].value;
     }
-    element.ruby = value_of(attributes, "ruby");
+    element.ruby = value_of(attributes, "ruby").substr(0, kLongestWord);
     for (const std::string& name : names) {
       if (element.ruby.empty() && !name.empty()) element.ruby = styles_[name].ruby;
     }

@@ -1,7 +1,10 @@
 #include "adapters/ingest/captions.h"
 
+#include <sys/resource.h>
+
 #include "adapters/ingest/export.h"
 #include "adapters/ingest/fixture.h"
+#include "adapters/ingest/text.h"
 
 namespace convoy::media {
 namespace {
@@ -249,6 +252,35 @@ TEST_F(CaptionsTest, ATtmlCueWithNoEndLastsUntilTheNext) {
                         "<p begin='1s'>Café</p><p begin='3s'/>"
                         "<p begin='4.59s'>Second line</p><p begin='6s'/>")),
             kClean);
+}
+
+TEST_F(CaptionsTest, ALongValueCostsNoMoreForEachElementThatInheritsIt) {
+  const std::string value(2'000'000, 'a');
+  std::string nest = "Café";
+  std::string opening;
+  for (int depth = 0; depth < 200; ++depth) {
+    opening += "<span style='a'>";
+    nest += "</span>";
+  }
+  const auto peak_kib = [] {
+    rusage usage{};
+    ::getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_maxrss;
+  };
+  const auto before = peak_kib();
+  for (const std::string& start : {"<p begin='1s' xml:lang='" + value + "'>",
+                                   "<style id='a' ruby='" + value + "'/><p begin='1s'>"}) {
+    EXPECT_THAT(stored(ttml("", start + opening + nest + "</p>")), HasSubstr("Café"));
+  }
+  EXPECT_LT(peak_kib() - before, 300 << 10);
+}
+
+TEST_F(CaptionsTest, ALongRunOfReturnsIsReadInOnePass) {
+  const std::clock_t before = std::clock();
+  write_file(scratch / "returns", std::string(200'000, '\r') + "a\r\r\nb");
+  EXPECT_TRUE(read_text(scratch / "returns", kMaxCaptionBytes) ==
+              std::string(200'000, '\n') + "a\nb");
+  EXPECT_LT(std::clock() - before, 5 * CLOCKS_PER_SEC) << "of processor time";
 }
 
 TEST_F(CaptionsTest, TtmlTextOutsideAParagraphIsKept) {
