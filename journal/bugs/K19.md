@@ -17,4 +17,4 @@ Found by the overload benchmark. At 200 newcomers a second on a full edge, 50 re
 
 The time can only come from those who play. Keeping more of the core free would move the limit, but newcomers can come at any rate, and closing a connection unanswered gives no time to retry.
 
-**Test.** `KnownBug.RefusalsAreLateWhenNewcomersComeFasterThanHandshakes` is expected to fail.
+**Test.** `KnownBug.RefusalsAreLateWhenNewcomersComeFasterThanHandshakes` is expected to fail. Late refusals are all that it allows. Those who were playing keep every promise, and continue on time after the rush.

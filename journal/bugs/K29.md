@@ -10,8 +10,9 @@
 
 So the test is right, and shows a limit of the product. It needs two cores.
 
-**Fix.** None tried. Connections from the proxy to the edges that are opened ahead of need would save one of the two handshakes.
+**Fix.** [Standbys](../standbys.md) were the attempt, and spare victims the handshake once they exist. In a viewing's first seconds they do not, and making them at once would double the handshakes of every rush.
+An edge cannot put a start first, as the proxy learns who is asking only after the handshake. Connections from the proxy to the edges that are opened ahead of need would save one of the two handshakes.
 
-**Test.** `KnownBug.AStartWaitsBehindTheHandshakesOfAFailuresVictims` is expected to fail. It is a stand-in: the simulator has no proxy, so handshakes take 15 ms each, in turn. With 5 victims in place of 60 the start is on time. The real test cannot be marked so, as a faster core passes it.
+**Test.** `KnownBug.AStartWaitsBehindTheHandshakesOfAFailuresVictims` is expected to fail. It is a stand-in: the simulator has no proxy, so handshakes take 15 ms each, in turn. It allows only that late start: the victims recover in time and keep their places. With 5 victims in place of 60 the start is on time. The real test cannot be marked so, as a faster core passes it.
 
 **Not traced.** K29 also named one failure each of the audit's `devices` and `restless`, [before 3915fcf](../two-players.md). Their records are gone.

@@ -11,4 +11,4 @@ Found by an independent reader of the documents (a model). The promise lets the 
 Ranking only the victims by age was tried, with a wait that shrinks with the stream's age in place of its audience. In the test, the earlier victims left out fell from 20 of 24 to 4, and the newer ones rose from none of 64 to all. So the promise still broke, and 68 screens stopped instead of 20. Taking the rest from others breaks the promise that somebody else's crash breaks no run,
 and the one that large audiences come first. The strict order was not built, so this is a choice between promises and no proof.
 
-**Test.** `KnownBug.AnEarlierViewerWhoIsAloneLosesTheSlotToANewerClass` is expected to fail.
+**Test.** `KnownBug.AnEarlierViewerWhoIsAloneLosesTheSlotToANewerClass` is expected to fail. It allows only those late recoveries. Everybody plays again once the servers are back, and no place is lost.

@@ -9,4 +9,5 @@
 Streams grow with the root of an audience, so shares of 45, 30 and 25% take up to √0.45 + √0.30 + √0.25 = 1.72 times as many.
 Merging them as one would send about two thirds of the viewers to another zone, which listing exists to prevent.
 
-**Test.** None checks the bounds within each zone.
+**Test.** `KnownBug.ListedZonesPassTheBoundsOfOneAudience` is expected to fail. It also checks that nobody is refused, that each zone's students alone keep the bound for their own number, and that the three zones together keep the sum of those bounds.
+They take 91% of it with `brief`, and 73% with `study`.

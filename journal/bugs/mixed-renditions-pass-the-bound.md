@@ -9,4 +9,4 @@ Found by an independent reader of the documents (a model). `steady-study` with a
 
 **Fix.** None. The planner is within 11% of its floor on that load, and the bytes that the streams carry are the same as in one rendition. Only a better planner could mend it.
 
-**Test.** `KnownBug.AnAudienceInThreeRenditionsPassesTheBoundOfStudy` is expected to fail.
+**Test.** `KnownBug.AnAudienceInThreeRenditionsPassesTheBoundOfStudy` is expected to fail. It also checks that the excess is under a tenth, that the most watched rendition keeps the bound for its own number, and that nobody is refused.

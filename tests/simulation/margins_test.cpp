@@ -1,7 +1,7 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest-spi.h>
 
-#include "simulation/scenario.h"
+#include "simulation/costs.h"
 
 namespace convoy::testing {
 namespace {
@@ -68,13 +68,24 @@ TEST(Margins, ADistantStartThatMeetsAFrozenEdgeAndAFrozenReplicaIsOnTime) {
 
 TEST(KnownBug, ADelayOfMoreThanTheBudgetBreaksTheRate) {
   Simulation simulation(kSeed, {});
-  const std::size_t viewer = add_viewers(simulation, "v", 1, 1s, 0, 40s);
+  const std::size_t viewer = Returners{.back = 50s}.add_to(simulation);
   simulation.run_until(20s);
   simulation.world().isolate(simulation.machine_of(viewer).address());
   simulation.run_until(20s + 600ms);
   simulation.world().heal_all();
-  const std::string broken = broken_promises_of(simulation, {viewer});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, ""), "from nominal at the socket");
+  const auto broken = finish_with_only(simulation, viewer, {"from nominal at the socket"}, 31s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, 0), "broken");
+}
+
+TEST(KnownBug, AStartIsLateWhileItsPathIsOut) {
+  Simulation simulation(kSeed, {});
+  const std::size_t viewer = Returners{.from = 5s, .back = 30s}.add_to(simulation);
+  simulation.run_until(5s - 1ms);
+  simulation.world().isolate(simulation.machine_of(viewer).address());
+  simulation.run_until(6s);
+  simulation.world().heal_all();
+  const auto broken = finish_with_only(simulation, viewer, {"a play got its first frame"}, 6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, 0), "broken");
 }
 
 TEST(KnownBug, RefusalsAreLateWhenNewcomersComeFasterThanHandshakes) {
@@ -82,24 +93,33 @@ TEST(KnownBug, RefusalsAreLateWhenNewcomersComeFasterThanHandshakes) {
   shape.edge.capacity = 10;
   Simulation simulation(kSeed, shape);
   simulation.cluster().edges[0].host().machine().set_handshake_time(5ms);
+  const std::size_t playing =
+      Returners{.prefix = "p", .groups = 5, .first_lecture = 1000, .from = 0s, .back = 30s}.add_to(
+          simulation);
   TraceBuilder builder(kSeed);
   builder.add_loners(900, 1s, 4s, 0);
   const std::size_t newcomers = simulation.add({builder.build(), 10s});
-  const std::string broken = broken_promises_of(simulation, {newcomers});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, ""), "refus");
+  EXPECT_EQ(finish_with_only(simulation, playing, {}, 0s), 0);
+  const auto broken = expect_only(simulation, newcomers, {"refus"}, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, 0), "broken");
 }
 
 // Stands for a proxy that is short of processor time, and takes its handshakes in turn.
 TEST(KnownBug, AStartWaitsBehindTheHandshakesOfAFailuresVictims) {
   Simulation simulation(kSeed, {.edges = 2, .tls = true});
   Cluster& cluster = simulation.cluster();
-  add_viewers(simulation, "class", 60, 1s, 0, 15s);
+  const std::size_t victims =
+      Returners{.prefix = "class", .in_group = 60, .back = 20s}.add_to(simulation);
   const std::size_t newcomer = add_viewers(simulation, "new", 1, 5100ms, 5000, 15s);
   simulation.run_until(5s);
   for (EdgeNode& edge : cluster.edges) edge.host().machine().set_handshake_time(15ms);
   cluster.kill(cluster.busiest_edge());
-  const std::string broken = broken_promises_of(simulation, {newcomer});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, ""), "a play got its first frame after");
+  simulation.at(15s, [&] {
+    for (EdgeNode& edge : cluster.edges) edge.host().machine().set_handshake_time(0s);
+  });
+  EXPECT_EQ(finish_with_only(simulation, victims, {}, 0s), 0);
+  const auto broken = expect_only(simulation, newcomer, {"a play got its first frame after"}, 6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, 0), "broken");
 }
 
 }  // namespace

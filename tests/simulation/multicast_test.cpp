@@ -1,4 +1,6 @@
-#include "simulation/scenario.h"
+#include <gtest/gtest-spi.h>
+
+#include "simulation/costs.h"
 #include "tools/player/multicast_network.h"
 
 namespace convoy::testing {
@@ -118,6 +120,43 @@ TEST_F(Multicast, ClassesThatMergeLeaveTheEdgeOnceAndSkipNothing) {
   EXPECT_LT(share_sent(), 0.025);
   EXPECT_EQ(total(cluster_, &EdgeStats::repairs), 0);
   EXPECT_EQ(air_.channels(), 0);
+}
+
+// While classes merge, datagrams stop for a second. Each machine stalls for the 250 ms that the
+// rate covers, and each a little later than the last.
+class MulticastWithStalls : public Multicast {
+ protected:
+  std::size_t violations_of_the_rate() {
+    constexpr Duration kLoss = 20s;
+    constexpr std::size_t kMachines = 20;
+    for (std::size_t machine = 0; machine < kMachines; ++machine) {
+      TraceBuilder builder(kSeed, std::to_string(machine) + "-");
+      builder.add_cohort(4, 1s, machine, 0);
+      builder.add_cohort(4, 1s, machine, 200);
+      Host& host = simulation_.machine_of(add(builder.build(), 45s));
+      const Duration stall = kLoss + static_cast<int>(machine) * 20ms;
+      simulation_.at(stall, [&host] { host.freeze(); });
+      simulation_.at(stall + 250ms, [&host] { host.wake(); });
+    }
+    simulation_.at(kLoss, [this] { air_.own_loss = 1; });
+    simulation_.at(kLoss + 1s, [this] { air_.own_loss = 0; });
+    simulation_.finish();
+    EXPECT_THAT(simulation_.broken_invariants(), ::testing::IsEmpty());
+    std::size_t broken = 0;
+    for (std::size_t audience = 0; audience < kMachines; ++audience)
+      broken += expect_only(simulation_, audience, {"from nominal at the socket"}, kLoss + 2s);
+    return broken;
+  }
+};
+
+TEST_F(MulticastWithStalls, ViewersWithCopiesKeepTheRate) {
+  air_.listed = false;
+  EXPECT_EQ(violations_of_the_rate(), 0);
+}
+
+TEST_F(MulticastWithStalls, KnownBugARepairAndAStallTogetherBreakTheRate) {
+  const std::size_t broken = violations_of_the_rate();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken, 0), "broken");
 }
 
 // Only a listener's connection can show that the datagrams no longer reach it.

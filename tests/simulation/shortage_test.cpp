@@ -446,23 +446,6 @@ TEST(Shortage, ARestartedServerRefillsTheReserveBeforeItTakesNewcomers) {
   EXPECT_GE(simulation.peak_streams(0s, 8s), 0.95 * 13 * 50);
 }
 
-TEST(KnownBug, AnEarlierViewerWhoIsAloneLosesTheSlotToANewerClass) {
-  Simulation simulation(kSeed, {.stream_servers = 4, .slots = 30});
-  TraceBuilder builder(kSeed);
-  builder.add_loners(50, 1s, 2s, 100);
-  const std::size_t earlier = simulation.add({builder.build(), 20s});
-  TraceBuilder classes(kSeed, "class");
-  for (LectureId lecture = 0; lecture < 30; ++lecture)
-    classes.add_cohort(4, 4s + lecture * 50ms, lecture, 0);
-  const std::size_t newer = simulation.add({classes.build(), 20s});
-  simulation.run_until(8s);
-  simulation.cluster().kill(simulation.cluster().stream_servers[0]);
-  simulation.cluster().kill(simulation.cluster().stream_servers[1]);
-  finish_with_no_harm_to(simulation, {newer});
-  const auto left_out = simulation.verdict(earlier).violations[check::Promise::kResume];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(left_out, 0), "left_out");
-}
-
 TEST(Shortage, MergedAudiencesComeFirstWhenVictimsOutnumberTheReserve) {
   Simulation simulation(kSeed, {.stream_servers = 4, .slots = 30});
   TraceBuilder classes(kSeed, "class");

@@ -138,10 +138,53 @@ TEST(Simulation, TheDefaultsKeepTheFractionPromiseInEveryMinute) {
 TEST(KnownBug, AnAudienceInThreeRenditionsPassesTheBoundOfStudy) {
   Trace trace = make_workload({.name = "steady-study", .scale = 0.2, .seed = 6});
   for (TraceRow& row : trace.rows) row.lecture = row.student % 3;
-  const Figures all = simulate(trace, {.from = 3600s, .to = 5400s}).cluster;
-  const double bound = 8 / std::sqrt(all.totals[kPlayingSeconds] / 1800);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fraction(all), bound), "bound");
-  EXPECT_LT(fraction(all), 1.1 * bound);
+  const Report report = simulate(trace, {.from = 3600s, .to = 5400s});
+  const auto bound = [](const Figures& figures) {
+    return 8 / std::sqrt(figures.totals[kPlayingSeconds] / 1800);
+  };
+  const Figures& all = report.cluster;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fraction(all), bound(all)), "bound");
+  EXPECT_LT(fraction(all), 1.1 * bound(all));
+  EXPECT_LT(fraction(report.top), bound(report.top));
+  EXPECT_EQ(report.whole_run[kRefusals], 0);
+}
+
+// Each zone is an audience of its own, and keeps the bound as one.
+TEST(KnownBug, ListedZonesPassTheBoundsOfOneAudience) {
+  struct Case {
+    const char* workload;
+    Duration buffer;
+    double bound;
+  };
+  for (const Case& c : {Case{"steady-brief", 0s, 17}, Case{"steady-study", kDefaultTimeshift, 8}}) {
+    SCOPED_TRACE(c.workload);
+    const Trace trace =
+        make_workload({.name = c.workload, .scale = 0.3, .seed = 6, .until = 1200s});
+    const Options listed{.buffer = c.buffer,
+                         .from = 900s,
+                         .to = 1200s,
+                         .edges = 3,
+                         .zones = {.count = 3, .students = {45, 30, 25}}};
+    const auto allowed = [&](const Totals& totals) {
+      return c.bound * std::sqrt(totals[kPlayingSeconds] * 300);
+    };
+    double allowed_in_zones = 0;
+    for (const ZoneNumber zone : {1, 2, 3}) {
+      Trace own = trace;
+      std::erase_if(own.rows, [&](const TraceRow& row) {
+        return listed.zones.home_of(trace.students[row.student]) != zone;
+      });
+      const Totals totals =
+          simulate(own, {.buffer = c.buffer, .from = listed.from, .to = listed.to}).cluster.totals;
+      EXPECT_LT(totals[kStreamSeconds], allowed(totals));
+      allowed_in_zones += allowed(totals);
+    }
+    const Report report = simulate(trace, listed);
+    const Totals& all = report.cluster.totals;
+    EXPECT_LT(all[kStreamSeconds], allowed_in_zones);
+    EXPECT_EQ(report.whole_run[kRefusals], 0);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(all[kStreamSeconds], allowed(all)), "allowed");
+  }
 }
 
 TEST(Simulation, TenEdgesCostLittleMoreThanOne) {
