@@ -107,8 +107,9 @@ TEST_F(StolenTime, KnownBugOnAnEdgeBreaksTheRate) {
 // Whether a window is a little slow depends on the slices.
 TEST_F(StolenTime, OnAMachineOfStreamServersRefusesNobody) {
   std::vector<Host*> machine;
-  for (int server = 0; server < 4; ++server)
-    machine.push_back(&cluster_.stream_servers[server].host());
+  for (StreamNode& server : cluster_.stream_servers) {
+    if (machine.size() < 4) machine.push_back(&server.host());
+  }
   broken_by_stealing(machine, {"from nominal", "no frame at the socket"});
 }
 
