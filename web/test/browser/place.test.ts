@@ -92,6 +92,18 @@ test("Play in a tab that was left behind plays, and one press goes to either pla
   assert.equal((await first.runStarts(false)).at(-1), Math.round(there * 25));
 });
 
+test("offers do not move Play from under the pointer", async (t) => {
+  const attributes = `lecture="3" token="${await newToken()}"`;
+  const alone = await embed(t, attributes, { query: "?t=5" });
+  await alone.page.getByText("Play from 0:05").waitFor();
+  const box = await alone.page.locator("#start").boundingBox();
+  for (const seconds of [41, 141]) await leaveOffAt(await embed(t, attributes), seconds);
+  const { page } = await embed(t, attributes, { query: "?t=5" });
+  await page.getByRole("button", { name: "Continue from 0:41" }).waitFor();
+  await page.getByText("Play from 0:05").waitFor();
+  assert.deepEqual(await page.locator("#start").boundingBox(), box);
+});
+
 test("an offer that is taken during play brings its own pictures and sound", async (t) => {
   const attributes = `lecture="${lecture}" token="${await newToken()}"`;
   const there = await leaveOffAt(await embed(t, attributes), 40.5);
