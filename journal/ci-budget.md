@@ -51,7 +51,7 @@ clang-tidy 16's `bugprone-unchecked-optional-access` crashed on two files, so it
 | `clang-tidy` and the model run beside the sanitized tests | They took three minutes by themselves. The longest sanitized tests leave most cores idle for five |
 | `clang-tidy` remembers which sources passed | Nothing on a new machine. Elsewhere it reads only what has changed |
 
-The recorded seeds take another course in the sanitized build, for a reason that we did not find. Two searches there had not ended after eight minutes, so the planted bugs now run in the release build alone.
+The recorded seeds take another course in the sanitized build, for a reason that we did not find. Two searches there had not ended after eight minutes, so the planted bugs ran in the release build alone, until [the reason was found](tests-made-strict-again.md).
 We had guessed that the bucket's tests were shorter than the browsers', and first timed only those.
 
 With empty caches the whole then took 22.4 minutes in one run, of which the sanitized tests took 7.5. Packages were installed already.

@@ -382,8 +382,10 @@ class Storm {
     if (replaces && !change.replacement) choose_replacement(change);
     if (change.run || (replaces && !change.replacement)) return;
     const auto launch = [&](const auto& what) {
-      change.run = std::make_unique<Operator<store::change_layout>>(
-          world().host(change.name), cluster_.seeds(), what, below(1ULL << 32));
+      // A new host draws its clock, and compilers evaluate arguments in different orders.
+      const std::size_t seed = below(1ULL << 32);
+      change.run = std::make_unique<Operator<store::change_layout>>(world().host(change.name),
+                                                                    cluster_.seeds(), what, seed);
     };
     if (change.replacement) return launch(*change.replacement);
     change.name == "grow" ? launch(store::Growth{groups_[0][0], {"d0", "e0"}})
