@@ -3,6 +3,7 @@
 import math
 import time
 from bisect import bisect_left
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
@@ -10,7 +11,7 @@ from bare import read_position
 from cluster import Broken
 from crowd import ENOUGH_WAITS, check_jitter, hits_of
 from findings import BACK_OFF_LIMIT, RECOVERY_LIMIT, Findings, Violation
-from record import parse, rows_by_student
+from record import Event, parse, rows_by_student
 from recovery import FREE_ATTEMPTS, check_attempts
 from screen import CAUSES
 from stage import PREFIX, Stage
@@ -167,23 +168,45 @@ def admissions_resumed(until: float, stage: Stage, viewers: list[Findings]) -> l
     return broken
 
 
-def expired_players_backed_off(stage: Stage, _: list[Findings]) -> list[Violation]:
-    found, fault = Findings("expired"), stage.history.faults[0]
-    failed, victims = fault.time, 0
+def expired_victims(stage: Stage) -> Iterator[tuple[str, list[Event]]]:
+    fault = stage.history.faults[0]
     waves = (rows_by_student(p, 0, 1) for p in stage.cluster.folder.glob("expiring-*/record.csv"))
     for student, rows in (player for wave in waves for player in wave.items()):
         events = [event for event in parse(rows) if event.time < stage.history.end]
-        edges = [e.values[0] for e in events if e.kind == "served_by" and e.time < failed]
-        if edges and edges[-1] not in fault.edges:
+        edges = [e.values[0] for e in events if e.kind == "served_by" and e.time < fault.time]
+        if not edges or edges[-1] in fault.edges:
+            yield student, events
+
+
+def check_backing_off(student: str, events: list[Event], failed: float, found: Findings) -> None:
+    last = max((event.time for event in events if event.kind == "received"), default=0)
+    saves = [e.time for e in events if e.kind == "save_sent" and e.time > failed]
+    if abs(last - failed) > 1 or len(saves) <= FREE_ATTEMPTS:
+        found.broke("retry", last, f"{student}: frames ended, and {len(saves)} attempts followed")
+    check_attempts(saves, found)
+    found.recovery_waits += [b - a for a, b in pairwise(saves[-2:])]
+
+
+def standbys_outlived_tokens(stage: Stage, _: list[Findings]) -> list[Violation]:
+    """A victim with a standby goes on in time and to the end. One with none backs off."""
+    found, failed, went_on = Findings("expired"), stage.history.faults[0].time, 0
+    for student, events in expired_victims(stage):
+        frames = [e.time for e in events if e.kind == "received"]
+        if max(frames, default=0) < failed + 1:
+            check_backing_off(student, events, failed, found)
             continue
+        went_on += 1
+        for before, after in pairwise([*frames, stage.history.end]):
+            if after - before > RECOVERY_LIMIT:
+                found.broke("recovery", before, f"{student}: no frame for {after - before:.1f} s")
+    stage.note(f"{went_on} victims with expired tokens went on")
+    return found.violations + unless(went_on >= 5, "audit", f"only {went_on} had a standby")
+
+
+def expired_players_backed_off(stage: Stage, _: list[Findings]) -> list[Violation]:
+    found, victims = Findings("expired"), 0
+    for student, events in expired_victims(stage):
         victims += 1
-        last = max((event.time for event in events if event.kind == "received"), default=0)
-        saves = [e.time for e in events if e.kind == "save_sent" and e.time > failed]
-        if abs(last - failed) > 1 or len(saves) <= FREE_ATTEMPTS:
-            found.broke(
-                "retry", last, f"{student}: frames ended, and {len(saves)} attempts followed"
-            )
-        check_attempts(saves, found)
-        found.recovery_waits += [b - a for a, b in pairwise(saves[-2:])]
+        check_backing_off(student, events, stage.history.faults[0].time, found)
     found.violations += unless(victims >= ENOUGH_WAITS, "audit", f"{victims} expired victims")
     return found.violations + check_jitter("players with expired tokens", found.recovery_waits)

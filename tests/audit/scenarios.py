@@ -100,7 +100,7 @@ def letting_go(script: Callable[[Stage], None]) -> Scenario:
 
 
 def in_zones(
-    turns: int, script: Callable[[Stage], None], *changes: Callable[[Traffic], None], **more: Any
+    turns: int, script: Callable[[Stage], None], *changes: Callable[[Traffic], None]
 ) -> Scenario:
     """Half as many nodes again carry the same traffic, so any two zones are the usual cluster."""
 
@@ -109,7 +109,8 @@ def in_zones(
         for change in changes:
             change(traffic)
 
-    return Scenario(SETTLED + turns * zones.TURN, script, adapt, machine.prepare_zone_cuts, **more)
+    seconds = SETTLED + turns * zones.TURN
+    return Scenario(seconds, script, adapt, machine.prepare_zone_cuts, zones.returns_refuse_nobody)
 
 
 SCENARIOS = {
@@ -147,6 +148,9 @@ SCENARIOS = {
     "old-control": Scenario(42, scripts.old_control, partial(reshape, directors=2)),
     "clocks": Scenario(43, scripts.clocks, prepare=scripts.give_own_clocks),
     "resume": Scenario(41, scripts.resume, check=checks.expired_players_backed_off),
+    "expired-standbys": Scenario(
+        41, scripts.expire_under_standbys, check=checks.standbys_outlived_tokens
+    ),
     "clients": Scenario(53, scripts.awkward_clients, check=checks.memory_stayed_bounded),
     "early-companion": Scenario(43, scripts.early_companion),
     "overload": Scenario(42, adapt=overload, check=partial(checks.were_refused, "no_slot")),
@@ -175,9 +179,7 @@ SCENARIOS = {
     "link-cuts": Scenario(SETTLED + 3 * GAP + 2, links.link_cuts),
     "drains": Scenario(SETTLED + 2 * links.DRAIN_LIMIT + GAP, links.drains),
     "damaged-lecture": Scenario(42, copies.damaged_copies, prepare=copies.give_own_copies),
-    "zone": in_zones(
-        2, partial(zones.lose_in_turn, ("kill", "freeze")), check=zones.returns_refuse_nobody
-    ),
+    "zone": in_zones(2, partial(zones.lose_in_turn, ("kill", "freeze"))),
     "zone-cut": in_zones(
         1, partial(zones.lose_in_turn, ("cut off",)), with_tls, partial(restless, 1)
     ),

@@ -235,10 +235,10 @@ def early_companion(stage: Stage) -> None:
     stage.begin(awkward.silent_companion, stage.carrier("edge"))
 
 
-def replay_with_expiring_tokens(stage: Stage, first: float) -> None:
+def replay_with_expiring_tokens(stage: Stage, first: float, expiry: float) -> None:
     """The load's tokens last until an hour after its end, by a wall clock that is set back here."""
     (folder := stage.cluster.folder / f"expiring-{first}").mkdir()
-    behind = round(3600 + stage.history.end - first - TOKENS_LAST)
+    behind = round(3600 + stage.history.end - expiry)
     times = (first + number / 20 for number in range(50))
     rows: list[Row] = [(t, f"x{t:.2f}", "play", CLASS_LECTURE, f"{CLASS_START + t}") for t in times]
     write_trace(folder / "trace.csv", rows)
@@ -251,9 +251,15 @@ def replay_with_expiring_tokens(stage: Stage, first: float) -> None:
     )
 
 
+def expire_under_standbys(stage: Stage) -> None:
+    for first in WAVES:
+        replay_with_expiring_tokens(stage, first, SETTLED - 2)
+    fail_carrier(stage, "kill", "edge", SETTLED, " as tokens expire")
+
+
 def resume(stage: Stage) -> None:
     for first in WAVES:
-        replay_with_expiring_tokens(stage, first)
+        replay_with_expiring_tokens(stage, first, first + TOKENS_LAST)
     stage.at(10)
     edge = stage.carrier("edge")
     for client in (resuming.failed_starts, resuming.repeated_continues, resuming.seeks_at_the_end):

@@ -61,7 +61,10 @@ def lose_in_turn(ways: tuple[str, ...], stage: Stage) -> None:
 
 def returns_refuse_nobody(stage: Stage, viewers: list[Findings]) -> list[Violation]:
     """The other zones carried the traffic without it."""
-    returns = [fault.until for fault in stage.history.faults if fault.until]
+    history = stage.history
+    zones = (fault for fault in history.faults if fault.edges and fault.stream_servers)
+    returns = [fault.until for fault in zones if fault.until]
+    returns += [stranding.time + GAP for stranding in history.strandings]
     return [
         Violation("admission", time, f"{viewer.student}: {reason}, as a zone returned")
         for viewer in viewers
