@@ -179,6 +179,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The last check of 0.5.0](last-check-0.5.0.md) | The whole audit, zones, 20,000 seeds, the upgrade and the package, with every failure |
 | [Changed tests](changed-tests.md) | A verdict on each test and promise that the bug fixes changed |
 | [Changed tests in 0.5.0](changed-tests-0.5.0.md) | The same for kept places, five replicas and ordered edits |
+| [Tests made strict again](tests-made-strict-again.md) | What became of the tests that had been made easier |
 | [A check of saves](independent-check-of-saves.md) | A second client and judge, on real processes under faults |
 | [The load generator](load-generator.md) | It checks every frame, and measures its own lag with a message to itself |
 | [Cheaper players](cheap-players.md) | Connections stay in an `epoll` set of their own, and memory is fetched early |

@@ -36,7 +36,7 @@ def main() -> None:
     parser.add_argument("handshake_us", type=float, help="of both sides together")
     parser.add_argument("--viewers", type=int, default=20_000)
     parser.add_argument("--classes", type=int, help="else nearly all have a stream each")
-    parser.add_argument("--edges", type=int, default=8)
+    parser.add_argument("--edges", type=int, default=4)
     parser.add_argument("--down", type=float, default=10, help="seconds")
     parser.add_argument("--late", type=float, default=0, help="seconds more for all edges but one")
     parser.add_argument("--seed", type=int, default=1)

@@ -58,6 +58,37 @@ TEST(PartialMap, AServerThatReturnsWhileThereIsNoDirectorIsUsed) {
   finish_with_no_harm_to(simulation, {audience});
 }
 
+// A page's map is older than the edges'. The random weather leaves this moment alone.
+void fail_the_only_edge_that_the_page_lists(Duration other_returns, bool freezes) {
+  Simulation simulation(kSeed, {.edges = 2});
+  Cluster& cluster = simulation.cluster();
+  EdgeNode& newer = cluster.edges[0];
+  EdgeNode& listed = cluster.edges[1];
+  cluster.kill(newer);
+  TraceBuilder builder(kSeed);
+  builder.add_loners(10, 4s, 6s, 0);
+  const std::size_t victims = simulation.add({builder.build(), 20s, 0s});
+  simulation.run_until(other_returns);
+  cluster.repair(newer);
+  while (!cluster.in_every_map(newer) && cluster.elapsed() < 12s)
+    simulation.run_until(cluster.elapsed() + 1ms);
+  ASSERT_FALSE(simulation.page_lists(newer));
+  freezes ? cluster.freeze(listed) : cluster.kill(listed);
+  simulation.run_until(cluster.elapsed() + check::kRecoveryLimit);
+  EXPECT_EQ(newer.load(), 10);
+  EXPECT_EQ(simulation.findings(victims).screens_playing, 10);
+  finish_with_no_harm_to(simulation, {victims});
+}
+
+TEST(PartialMap, VictimsFindAnEdgeThatThePageDoesNotListYet) {
+  for (Duration moment = 8s; moment < 10s; moment += 250ms) {
+    for (const bool freezes : {false, true}) {
+      SCOPED_TRACE(::testing::Message() << "at " << moment / 1ms << ", frozen: " << freezes);
+      fail_the_only_edge_that_the_page_lists(moment, freezes);
+    }
+  }
+}
+
 // Whether the other edge freezes or is killed, and whether every director fails with it.
 class BesideADrainedEdge : public ::testing::TestWithParam<std::tuple<bool, bool>> {};
 

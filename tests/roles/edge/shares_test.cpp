@@ -93,34 +93,43 @@ TEST_F(SharingALink, ANewConnectionBringsNoNewShare) {
   EXPECT_LT(edge->stats().admitted, 15U);
 }
 
-class FloodingALink : public SharingALink, public ::testing::WithParamInterface<int> {};
-
-TEST_P(FloodingALink, TakesLittleOfItWhateverTheRequestsSay) {
-  const std::array<wire::Play, 6> plays{{
-      {.frame = 0, .lead_in = false, .reason = PlayReason::kSeek},
-      {.frame = 0, .switching = true, .reason = PlayReason::kSeek},
-      {.frame = 0, .reason = PlayReason::kSeek, .after_failure = true},
-      {.frame = 0, .reason = PlayReason::kSeek, .patience = 1ms},
-      {.frame = 0, .reason = PlayReason::kHandover},
-      {.frame = 0, .reason = PlayReason::kRecover},
-  }};
-  for (int i = 0; i < 4; ++i) watch("ann");
-  directory.level = 0;  // Nothing is left to lend.
-  for (Client& client : clients) client.frames.clear();
-  for (int turn = 0; turn < 50; ++turn) {
-    for (Client& client : clients) {
-      ask(client, plays.at(GetParam()));
-      world.run_for(100ms);
+class FloodingALink : public SharingALink, public ::testing::WithParamInterface<int> {
+ protected:
+  // Of the link, where newcomers may fill it to `level`. Watching alone would take 13%.
+  double share_taken(double level) {
+    const std::array<wire::Play, 6> plays{{
+        {.frame = 0, .lead_in = false, .reason = PlayReason::kSeek},
+        {.frame = 0, .switching = true, .reason = PlayReason::kSeek},
+        {.frame = 0, .reason = PlayReason::kSeek, .after_failure = true},
+        {.frame = 0, .reason = PlayReason::kSeek, .patience = 1ms},
+        {.frame = 0, .reason = PlayReason::kHandover},
+        {.frame = 0, .reason = PlayReason::kRecover},
+    }};
+    for (int i = 0; i < 4; ++i) watch("ann");
+    directory.level = level;
+    for (Client& client : clients) client.frames.clear();
+    for (int turn = 0; turn < 50; ++turn) {
+      for (Client& client : clients) {
+        ask(client, plays.at(GetParam()));
+        world.run_for(100ms);
+      }
     }
+    std::size_t bytes = 0;
+    for (const Client& client : clients) {
+      for (const auto& frame : client.frames) bytes += frame.bytes;
+      for (const auto& frame : client.lead_in) bytes += frame.bytes;
+    }
+    return static_cast<double>(bytes) / (20 * kRate);
   }
-  std::size_t bytes = 0;
-  for (const Client& client : clients) {
-    for (const auto& frame : client.frames) bytes += frame.bytes;
-    for (const auto& frame : client.lead_in) bytes += frame.bytes;
-  }
-  // Watching alone would take 13%.
-  EXPECT_LT(static_cast<double>(bytes) / (20 * kRate), 0.21);
+};
+
+TEST_P(FloodingALink, TakesLittleOfItWhateverTheRequestsSay) { EXPECT_LT(share_taken(0), 0.21); }
+
+// Unchecked, the first kind of flood takes 36%.
+TEST_P(FloodingALink, BorrowsAtMostHalfOfWhatNewcomersHaveLeft) {
+  EXPECT_LT(share_taken(0.3), 0.21 + (0.3 - 0.13) / 2);
 }
+
 INSTANTIATE_TEST_SUITE_P(, FloodingALink, ::testing::Range(0, 6));
 
 using ScreensOfOneAccount = EdgeBench;

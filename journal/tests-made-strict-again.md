@@ -1,0 +1,32 @@
+# Tests made strict again
+
+What became of [tests that were made easier](changed-tests-0.5.0.md), and of [reviewers' objections](reviews-of-changed-tests.md).
+The real runs were on a machine with a load of 55 to 130, and the audit's at a scale of 0.2.
+
+| Test | Now | Outcome |
+|---|---|---|
+| `frames.test.ts` aimed missed clicks again | It still does. A copy that clicks once passed a whole run, and nine more of the tests with offers | It hid [a bug](bugs/offers-move-play.md), now fixed |
+| No launch changed process | `isolated.test.ts` launches three times in a Chromium that Playwright does not drive. The frame must have its own process, play, save, and resume at the exact frame | Passed ten runs of ten. The studio's launches still keep one process |
+| The planted bugs left the sanitized run | They are back | One call in the storm made a host, which draws its clock, and drew a seed in another argument. GCC and Clang evaluate those in opposite orders. All 19 are now caught at their recorded seeds in both builds, in 9 to 41 s each under the sanitizers. A seed that goes stale costs about 25 times as long there, so record the one that the test prints |
+| No token expired under a standby | The audit's `expired-standbys`. At least five victims must go on within 3 s, and the rest back off | Kept, in one run |
+| Only `zone` checked for refusals as a zone returns | All four scenarios with zones do | `zone-cut` **failed one run of two**: see below. `zone-and-nodes` was kept. `zone-severed` refused nobody at the return, but broke the rate and refused one viewer after the cut, [as it has before](last-check-0.5.0.md) |
+| The audit counts two zones' slots as room | Unchanged | That is [the reserve](../docs/zones.md#the-reserve). With a zone down it is every live slot, and the row above covers the return |
+| `outage.py` had eight edges | Four again | With 6,000 viewers on six cores, the last played after 6.4 s with four, and 8.4 s with eight, in one run each. **Both miss the limit of 3.2 s**, as [eight cores do](crowds.md#an-outage-of-everything). Four were not tried with 20,000 |
+| `Nemesis::spare` strikes fewer edges | Unchanged. `PartialMap.VictimsFindAnEdgeThatThePageDoesNotListYet` kills or freezes the page's only edge, at eight moments | Passes. It has victims, and no newcomers |
+| Seed 909171's test was deleted | `patience.txt`, for both players, has its refusal, its slow admission and its save | With the fix taken out, the C++ player closes the link and sends no save, as in the seed |
+| Floods of seeks ran with nothing to lend | `FloodingALink.BorrowsAtMostHalf…` | The worst flood takes 18% of the link, for a limit of 29.5%. Unchecked it takes 36% |
+| `spin` lost liveness and foreign tickets | Unchanged | `Ownership.GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt` and `…OwesNothingToTheTicketsOfAnotherRecord` try both, by seeds and not exhaustively |
+| Browsers pause only after a first save | Unchanged | Only `saving.test.ts` pauses before the ticket, in simulated time |
+
+## A refusal as a zone returned
+
+In one run of `zone-cut`, a resume got `no_slot` 2.1 s after the cut ended. The slots in use had gone from 186 to 207 as the zone came back, and were then 195, where two zones have 200.
+Probably the zone's old streams and its viewers' handovers filled the reserve's limit. That is not traced. The same run refused twelve requests while the zone was away, so it had next to no room. The check stays.
+
+## Not made stricter
+
+- `may_be_slowness` still retries. Those tests judge positions on the real clock, and would fail on a slow machine.
+- `convoy load` still excuses a student who is never acknowledged after two replicas' faults, as `--fault` gives no end.
+- One save of 48 may fail on a slow shard, and gathered saves have 800 ms. The [reasons](changed-tests-0.5.0.md) hold.
+- Nothing was done about the failures [by chance](failures-by-chance.md), the means in `LongRoute` and `SimulatorOfEdges`, or the guards that skip tests on older systems.
+- The reviewers' other objections stand.
