@@ -11,4 +11,9 @@ An independent tester (a model) found it. While the store was frozen for 5 s, a 
 
 **Limits.** The count leaves out the time from the admission to that first save, and a save inside a `play` has no such limit. If the page closes and the count proves nothing, its pause is kept in second place.
 
+**Why the rest has no fix at the edge.** A phone is admitted, a laptop saves a second later, and a second after that the phone's only save arrives, a pause with the age 0.
+It was either written just now, or at the admission and held up. The edge has had the same bytes at the same times, and the page is gone. Putting it first would bring back
+[the opposite bug](earlier-pause-overtakes-later-device.md). No memory in the record helps, as it is the save's own time that is unknown, and a student's clock cannot be trusted for that.
+Both places are kept. `Saving.KnownBugAClosedPagesOnlySaveStaysBehindOneMadeSinceItsAdmission` shows it.
+
 **Tests.** `Saving.APauseGoesFirstThoughItsPageAnswersNoTicket` and `Saving.APauseWithNoTicketCountsFromTheAdmissionAndTheTimePlayedSince`.

@@ -1,16 +1,20 @@
-# After an outage of the store, a paused tab's retry brings back a replaced place
+# After an outage of the store, a paused tab's retry brought back a replaced place
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** one more write for a save that replaces or pushes out a place, and an entry of 45 bytes for 30 days, also in backups. One more read for a pause whose viewing has no place
 
-An independent tester (a model) found it, and wrote this account.
+An independent tester (a model) found it. Three replicas froze for 12 s, and a laptop paused meanwhile. Its save got `no_quorum`, but was stored when they woke. A phone continued from it before the laptop's next retry,
+which then listed the place again, for 9 and 10 of 12 students. In a full list that pushed out an acknowledged place.
 
-**Trigger.** Three replicas freeze for 12 s, and a laptop pauses meanwhile. Its save gets `no_quorum`, but is stored when they wake. A phone continues from it before the laptop's next retry, which is up to 4 s away.
+**Cause.** The record kept no trace of a place that had left. The edge saw the same save and record if the phone had continued from the laptop's *earlier* place, when dropping the pause would lose all that was played in the outage.
 
-**Result** at adda8ba1: the replaced place came back, behind the first, for 9 and 10 of 12 students. With `--control` the phone waits 6 s, and none does. In one load run, such a retry also evicted a newer acknowledged place from a full list.
+**Fix.** A place leaves its list only once a note of its sequence and frame is stored, under a key of that viewing's own in the same slot. A save that claims nothing and has no place reads its viewing's note first.
+If the note has its sequence or a later one, or its frame, it is answered as kept and lists nothing. The same frame does count if it is the latest pause, as a new sitting may end where the last did.
 
-**Cause.** The laptop is still connected, so it answers the ticket although it is paused. `PositionWriter::with_save` then takes the save as recent, and lists it anew.
+A note is a fact, which 0.5.0 stores and expires already, so no format has changed. An edge of 0.5.0 writes and reads no notes, and the bug remains for its viewers until it is upgraded.
+A tab that retries after more than 30 days finds no note, and is listed again.
 
-**Not fixed.** The edge sees the same save and record if the phone continued from the laptop's earlier place, and dropping the pause would then lose all that the laptop played in the outage. To tell the two apart, a place must name the save that it replaced, which changes the record's format. That was not built.
+**Rejected.** A longer record: replicas and edges of 0.5.0 refuse it, so an upgrade could not roll. A blank place as a tombstone: a full list has no room for one, and that is where a place is lost.
+One list of notes for each record: enough reloads outrun it, and an erasure would have to find it.
 
-**Test.** `tests/open_bugs/cluster/retried-pause-revives-place`, which is expected to fail.
+**Tests.** `Saving.ARetriedPauseIsListedOnlyIfItsPlaceWasReplacedAtAnotherFrame`, `ARetriedPauseWhosePlaceWasPushedOutPushesOutNoLaterOne` and `APlaceStaysUntilItsNoteIsStored`.

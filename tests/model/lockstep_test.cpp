@@ -15,7 +15,9 @@ namespace {
 class BatchingStore : public PositionStore {
  public:
   void submit(Time, Request request, Callback done) override {
-    batch_.emplace_back(request.written.value(), std::move(done));  // Writers never read.
+    // A note takes a round, and changes no record.
+    batch_.emplace_back(request.note_of == 0 ? request.written.value() : PlaceUpdate(),
+                        std::move(done));
   }
 
   void run(int batches) {

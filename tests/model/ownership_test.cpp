@@ -58,6 +58,13 @@ class Site : private PositionStore {
  private:
   void hurry() override { client_.value().hurry(); }
   void submit(Time now, Request request, Callback done) override {
+    if (request.note_of != 0) {
+      const auto resume = [this, answer = last_answer_, done](Time then, const Result& result) {
+        last_answer_ = answer;
+        done(then, result);
+      };
+      return client_.value().submit(now, request, resume);
+    }
     if (!request.written) return client_.value().submit(now, request, judged(std::move(done)));
     store::Written& written = *request.written;
     if (auto* record = std::get_if<PositionRecord>(&written)) {

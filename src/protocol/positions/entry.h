@@ -24,6 +24,8 @@ inline constexpr Slot kSlots = 4096;
 
 // Requires a student of at most kMaxStudentBytes.
 std::string encode_key(const PositionKey& key);
+// In the record's slot. It names neither the student nor the lecture to one who lacks `viewing`.
+std::string key_of_note(const PositionKey& record, std::uint64_t viewing);
 bool is_key(std::string_view key);
 PositionKey decode_key(std::string_view key);
 std::string_view student_of(std::string_view key);
@@ -91,7 +93,7 @@ std::optional<std::vector<Entry>> unpack_entries(std::string_view packed);
 // For what this process packed or has checked.
 std::vector<Entry> unpack_trusted(std::string_view packed);
 
-// Format 1 kept records of its own under this number, which no lecture has. Nothing reads them.
+// No lecture has this number. It is that of notes, and of records that format 1 kept for itself.
 inline constexpr LectureId kNoLecture = std::numeric_limits<LectureId>::max();
 // Nor has any lecture this one. Such a key's student begins with its slot (forgetting.h).
 inline constexpr LectureId kErasures = kNoLecture - 1;

@@ -49,6 +49,8 @@ class PositionStore {
     std::optional<store::Written> written;  // Nothing for a read.
     Urgency urgency = Urgency::kPrompt;
     std::optional<Time> read_by;  // For a read that cannot wait as long as a write.
+    // If not 0, it is for that viewing's note beside the record (former_places.h).
+    std::uint64_t note_of = 0;
   };
 
   virtual ~PositionStore() = default;

@@ -77,8 +77,12 @@ std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held
   PositionRecord record = *held;
   const auto own = std::ranges::find(record.places, update.place.viewing, &Place::viewing);
   if (own == record.places.end() || own->sequence >= update.place.sequence) return std::nullopt;
+  // A late pause of the first place must not seem later than one that is about to overtake it.
+  const WallTime time = own == record.places.begin()
+                            ? std::max(own->time, update.place.time)
+                            : time_of_save(held->places, own->viewing, update.place.time);
   *own = update.place;
-  own->time = time_of_save(held->places, own->viewing, own->time);
+  own->time = time;
   record.day = update.day;
   return record;
 }

@@ -34,6 +34,10 @@ class Reviser : public std::enable_shared_from_this<Reviser> {
   void write_list(Time now) {
     PositionRecord next = record();
     if (next.reserved != own_) return give_way(now);
+    const auto resume = [self = shared_from_this()](Time then, const Result& result) {
+      result.quorum ? self->write_list(then) : self->task_.done(then, result);
+    };
+    if (task_.prepare && task_.prepare(now, next, resume)) return;
     next.places = task_.edit(now, next).value_or(next.shown());
     next.revision = own_;
     write(now, next, &Reviser::conclude);

@@ -12,6 +12,11 @@ struct Revising {
   // is.
   using Edit = std::function<std::optional<Places>(Time now, const PositionRecord& record)>;
 
+  // Asked before each `edit`. If true, it has begun a request that must come first, and is asked
+  // again once that has called `resume` with a quorum.
+  using Prepare =
+      std::function<bool(Time now, const PositionRecord& record, PositionStore::Callback resume)>;
+
   PositionKey key;
   std::uint32_t author = 0;  // Random. No two revisings of one key may share it.
   Edit edit;
@@ -22,6 +27,7 @@ struct Revising {
   // Asked before each write, as somebody may have begun to wait.
   std::function<PositionStore::Urgency()> urgency = [] { return PositionStore::Urgency::kPrompt; };
   Day day = 0;  // Of its writes, for retention. 0 is today.
+  Prepare prepare;
 };
 
 // `store` must outlive the callback.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/core/invariant.h"
+#include "protocol/positions/former_places.h"
 #include "protocol/positions/revise.h"
 #include "roles/edge/intent.h"
 
@@ -16,6 +17,10 @@ constexpr std::uint64_t kAllSteps = 256 * kLongestStep;
 
 bool is_first(std::uint64_t viewing, const Places& places) {
   return !places.empty() && places.front().viewing == viewing;
+}
+
+bool lists(const Places& places, std::uint64_t viewing) {
+  return std::ranges::count(places, viewing, &Place::viewing) > 0;
 }
 
 WallTime before(WallTime time, Duration by) { return time - std::min<WallTime>(time, by / 1us); }
@@ -141,7 +146,10 @@ void PositionWriter::judge_update(Time now) {
   const bool stale = !in_haste_ && record.revision.generation <
                                        least_generation(now, store_.clock(now, key_), known_);
   const bool done = !wanted || (*wanted == record.shown() && record.settled() && !stale);
-  done ? answer(now) : revise_list(now);
+  if (done) return answer(now);
+  // Beside the reservation, which then seldom has to wait for it.
+  exchange_notes(now, record, [self = shared_from_this()](Time, const PositionStore::Result&) {});
+  revise_list(now);
 }
 
 void PositionWriter::revise_list(Time now) {
@@ -160,7 +168,42 @@ void PositionWriter::revise_list(Time now) {
           .edit = edit,
           .done = then(&PositionWriter::answer),
           .known = known_,
-          .urgency = [this] { return urgency(); }});
+          .urgency = [this] { return urgency(); },
+          .prepare = std::bind_front(&PositionWriter::exchange_notes, this)});
+}
+
+bool PositionWriter::exchange_notes(Time now, const PositionRecord& record,
+                                    PositionStore::Callback resume) {
+  const Places stored = record.shown();
+  const std::optional<Places> next = with_save(now, record);
+  if (!next) return false;
+  // Rivals wait while the revision is reserved.
+  PositionStore::Request request{.key = key_,
+                                 .urgency = std::max(urgency(), PositionStore::Urgency::kSoon)};
+  const bool may_return = !in_hand_.claim && !stored.empty() && !lists(stored, viewing_);
+  if (may_return && lists(*next, viewing_) && asked_under_ != record.revision) {
+    request.note_of = viewing_;
+    store_.submit(now, request, [=, this](Time then, const PositionStore::Result& note) {
+      if (note.quorum) {
+        former_ = former_place(viewing_, note.fact);
+        asked_under_ = record.revision;
+      }
+      resume(then, note);
+    });
+    return true;
+  }
+  // A save adds one place, so at most one leaves.
+  const auto leaving =
+      std::ranges::find_if(stored, [&](const Place& old) { return !lists(*next, old.viewing); });
+  if (leaving == stored.end() || noted_ == *leaving) return false;
+  request.note_of = leaving->viewing;
+  request.written = note_of(*leaving, store_.clock(now, key_));
+  store_.submit(now, request,
+                [this, place = *leaving, resume](Time then, const PositionStore::Result& note) {
+                  if (note.quorum) noted_ = place;
+                  resume(then, note);
+                });
+  return true;
 }
 
 Place PositionWriter::place_to_save(Time now) const {
@@ -178,23 +221,29 @@ std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& 
            (place.frame == in_hand_.from || place.frame == began_at_);
   });
   if (!listed && source == stored.end() && !follows_erasure(now, record)) return std::nullopt;
+  if (is_spent(now, stored)) return stored;
 
   Place saved = place_to_save(now);
   saved.time = std::max(saved.time, listed ? own->time : record.erased + 1);
-  saved.time = time_of_save(stored, viewing_, saved.time);
   if (listed && own->sequence >= saved.sequence) saved = *own;
+  // A pause that is first keeps its time, as one that was made after it may be still to come.
+  const bool paused_later = is_later_pause(now, stored);
+  if (is_first(viewing_, stored)) {
+    if (!in_hand_.paused_ago && !in_haste_ && saved.sequence == in_hand_.sequence)
+      saved.time = time_of_save(stored, viewing_, saved.time);
+  } else if (paused_later && saved.sequence == in_hand_.sequence) {
+    saved.time = std::max(place_to_save(now).time, stored.front().time + 1);
+  } else if (!listed || saved != *own) {
+    saved.time = time_of_save(stored, viewing_, saved.time);
+  }
 
   std::vector<Place> places(stored.begin(), stored.end());
-  const std::optional<Time> written = earliest_writing(now);
-  const bool paused_later =
-      !stored.empty() && written && paused_after(now, stored.front(), *written);
   const bool moves_up =
       !is_first(viewing_, stored) &&
       (stored.empty() || paused_later || source == stored.begin() || follows(now, stored.front()));
   if (moves_up) {
     // Whatever the clocks say, it is then later than any epoch that an earlier first was given.
     const WallTime earlier = stored.empty() ? 0 : stored.front().time;
-    // A late pause keeps its time, as one that was made after it may be still to come.
     if (!paused_later)
       saved.time = std::max({saved.time, earlier + 1, record.revision.generation + 1});
     std::erase_if(places, [&](const Place& place) { return place.viewing == viewing_; });
@@ -210,6 +259,19 @@ std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& 
   }
   if (source != stored.end()) std::erase(places, *source);
   return with_room(std::move(places), viewing_);
+}
+
+bool PositionWriter::is_later_pause(Time now, const Places& stored) const {
+  const std::optional<Time> written = earliest_writing(now);
+  return !stored.empty() && written && paused_after(now, stored.front(), *written);
+}
+
+// A retry has a new sequence and the same frame. So has a new sitting that ends where the last did,
+// but that is the latest pause.
+bool PositionWriter::is_spent(Time now, const Places& stored) const {
+  if (!former_ || in_hand_.claim || stored.empty() || lists(stored, viewing_)) return false;
+  return in_hand_.sequence <= former_->sequence ||
+         (in_hand_.position == former_->frame && !is_later_pause(now, stored));
 }
 
 // A save may have been on its way for any time, but it was written after its connection's
@@ -237,7 +299,7 @@ void PositionWriter::answer(Time now) {
   const PositionRecord record = known_.record.value_or(PositionRecord());
   const Places stored = record.shown();
   const auto own = std::ranges::find(stored, viewing_, &Place::viewing);
-  const bool kept = own != stored.end();
+  const bool kept = own != stored.end() || (is_spent(now, stored) && follows_erasure(now, record));
   if (kept) {
     began_at_.reset();
     ticketed_at_ = Time::min();

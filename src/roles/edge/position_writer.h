@@ -54,6 +54,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   void begin_next(Time now);
   void judge_update(Time now);
   void revise_list(Time now);
+  // As Revising::Prepare. It reads the viewing's own note, and writes that of a place that leaves.
+  bool exchange_notes(Time now, const PositionRecord& record, PositionStore::Callback resume);
   void answer(Time now);
   void finish(Time now, const wire::EdgeMessage& answer);
   // Keeps the answer and goes on, or says `no_quorum`.
@@ -62,6 +64,10 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   Place place_to_save(Time now) const;
   // The list with the save in hand. Nothing if an erasure forbids it.
   std::optional<Places> with_save(Time now, const PositionRecord& record) const;
+  // Whether the save in hand goes first as a pause that is later than the first of these.
+  bool is_later_pause(Time now, const Places& stored) const;
+  // Whether the save in hand has been stored before, in a place that has since left these.
+  bool is_spent(Time now, const Places& stored) const;
   // Whether the save in hand is known to be recent, as it came in answer to a ticket.
   bool is_recent(Time now) const { return now < in_hand_after_ + promise::kRecovery; }
   // Whether the student is known to have pressed play since the record's erasure.
@@ -79,11 +85,14 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   Time opened_;
   Duration first_pressed_ago_ = kUnknownAge;  // In the first save since then that had one.
 
-  PositionStore::Result known_;     // The store's latest answer.
-  std::optional<Frame> began_at_;   // Of a viewing that started here, until it has a place.
-  std::uint64_t offer_ = 0;         // The epoch of the last `ticket`,
-  std::optional<Place> overtakes_;  // and the place that was first when it was given.
-  WallTime first_since_ = 0;        // When this writer last put the viewing first.
+  PositionStore::Result known_;          // The store's latest answer.
+  std::optional<Frame> began_at_;        // Of a viewing that started here, until it has a place.
+  std::uint64_t offer_ = 0;              // The epoch of the last `ticket`,
+  std::optional<Place> overtakes_;       // and the place that was first when it was given.
+  WallTime first_since_ = 0;             // When this writer last put the viewing first.
+  std::optional<Place> former_;          // What the viewing's note said,
+  std::optional<Revision> asked_under_;  // when the list was this one.
+  std::optional<Place> noted_;           // The last place of which this writer stored a note.
   // For a player that names none: where it began, which the reloads of one link share.
   std::uint32_t default_client_ = 0;
 

@@ -52,7 +52,8 @@ void StoreClient::submit(Time now, Request request, Callback done) {
   if (operation.unsent || request.key.student.size() > kMaxStudentBytes) {
     return failed_.push_back(std::move(operation));
   }
-  operation.key = encode_key(request.key);
+  operation.key =
+      request.note_of == 0 ? encode_key(request.key) : key_of_note(request.key, request.note_of);
   if (request.written) operation.value = encode_value(*request.written);
   operation.shares_sync = request.urgency <= Urgency::kSoon;
   const Route route = layout_.route(slot_of(operation.key));

@@ -320,6 +320,33 @@ TEST_F(Saving, OfTwoPausesInAnOutageTheLaterGoesFirstWhicheverIsStoredFirst) {
   }
 }
 
+// The later pause is in its own place, and waits for its ticket, when the earlier one is stored.
+TEST_F(Saving, ARetriedPauseDoesNotOutrankALaterOneThatWasStoredBeforeIt) {
+  for (const bool third_is_first : {false, true}) {
+    Client& laptop = watch_and_save(900);
+    Client& phone = watch_and_save(100);
+    if (third_is_first) watch_and_save(50);
+    const Time began = world.now();
+    world.run_for(5s);
+    send(laptop, {.position = 2000, .pressed_ago = 1min, .paused_ago = 2s, .stamp = 0});
+    save_pause(phone, 1000, began + 1s);
+    save_pause(laptop, 2000, began + 3s);
+    EXPECT_EQ(places().at(0), 2000U) << third_is_first;
+    store.records.clear();
+  }
+}
+
+TEST_F(Saving, TheFirstPlaceIsTimedAfterASaveWhoseClockWasFast) {
+  Client& laptop = watch_and_save(900);
+  Client& phone = watch_and_save(100);
+  store.started += 1h;
+  save(laptop, 1000);
+  store.started -= 1h;
+  save(phone, 200);
+  watch_and_save(50);
+  EXPECT_THAT(places(), ElementsAre(50, 200, 1000));
+}
+
 TEST_F(Saving, ASittingWhollyWithinAnOutageGoesFirst) {
   watch_and_save(900);
   Client& phone = start_in_an_outage(5000);
@@ -363,6 +390,15 @@ TEST_F(Saving, APauseWithNoTicketCountsFromTheAdmissionAndTheTimePlayedSince) {
   }
 }
 
+// journal/bugs/closed-pause-goes-second.md
+TEST_F(Saving, KnownBugAClosedPagesOnlySaveStaysBehindOneMadeSinceItsAdmission) {
+  Client& laptop = watch_and_save(900);
+  Client& phone = watch(5000);
+  save(laptop, 1000);
+  send(phone, {.position = 5100, .pressed_ago = 2s, .paused_ago = 0s, .stamp = 0});
+  EXPECT_THAT(places(), ElementsAre(1000, 5100));
+}
+
 TEST_F(Saving, APauseOvertakesNothingByAClockThatMayBeFast) {
   watch_and_save(900);
   Client& phone = start_in_an_outage(5000);
@@ -371,15 +407,59 @@ TEST_F(Saving, APauseOvertakesNothingByAClockThatMayBeFast) {
   EXPECT_THAT(places(), ElementsAre(900, 5100));
 }
 
-// journal/bugs/K15-own-outage-revives-old-place.md
-TEST_F(Saving, KnownBugALateFirstPauseBringsBackAPlaceThatWasReplaced) {
+TEST_F(Saving, ALateFirstPauseBringsBackNoPlaceThatWasReplaced) {
   Client& old = watch(100);
   const wire::Save late{.sequence = ++old.sequence, .position = 110, .stamp = 0};
   save(reconnect(old), 110);
   reload(std::nullopt, 0);
   old.send(late);
   world.run_for(2s);
-  EXPECT_THAT(places(), ElementsAre(135, 110));
+  EXPECT_THAT(places(), ElementsAre(135));
+}
+
+// The laptop never heard that its pause was stored. Three other browsers fill the list.
+TEST_F(Saving, ARetriedPauseIsListedOnlyIfItsPlaceWasReplacedAtAnotherFrame) {
+  for (const Frame stored : {200, 100}) {
+    for (const std::uint32_t browser : {1, 2, 3}) reload(1000 * browser, browser);
+    Client& laptop = watch_and_save(100);
+    save(laptop, stored);
+    const Time paused = world.now();
+    reload(std::nullopt, 4);
+    save_pause(laptop, 200, paused);
+    expect_superseded_by(laptop, stored + 25);
+    EXPECT_TRUE(laptop.told<wire::Unsaved>().back().kept);
+    EXPECT_EQ(places(), stored == 200 ? (std::vector<Frame>{225, 3025, 2025, 1025})
+                                      : (std::vector<Frame>{125, 200, 3025, 2025}));
+    store.records.clear();
+  }
+}
+
+TEST_F(Saving, ARetriedPauseWhosePlaceWasPushedOutPushesOutNoLaterOne) {
+  Client& laptop = watch_and_save(100);
+  const Time paused = world.now();
+  for (const std::uint32_t browser : {1, 2, 3, 4}) reload(1000 * browser, browser);
+  save_pause(laptop, 100, paused);
+  EXPECT_THAT(places(), ElementsAre(4025, 3025, 2025, 1025));
+}
+
+TEST_F(Saving, ANewSittingThatEndsAtAReplacedFrameGoesFirst) {
+  Client& laptop = watch_and_save(100);
+  reload(std::nullopt, 0);
+  save_pause(laptop, 100, world.now());
+  EXPECT_THAT(places(), ElementsAre(100, 125));
+}
+
+TEST_F(Saving, APlaceStaysUntilItsNoteIsStored) {
+  watch_and_save(100);
+  Client& phone = play(std::nullopt, "ana");
+  world.run_for(100ms);
+  store.takes_notes = false;
+  claim(phone, 125);
+  EXPECT_EQ(phone.told<wire::Unsaved>().at(0).reason, wire::UnsavedReason::kNoQuorum);
+  EXPECT_THAT(places(), ElementsAre(100));
+  store.takes_notes = true;
+  claim(phone, 150);
+  EXPECT_THAT(places(), ElementsAre(150));
 }
 
 TEST_F(Saving, ASecondLateSaveDoesNotPassForTheAnswerToTheFirstOnesTicket) {

@@ -123,6 +123,7 @@ void Students::judge(const PositionKey& key, const Sequences& floor, const Place
 }
 
 void Students::Edge::submit(Time now, Request request, Callback done) {
+  if (request.note_of != 0) return store_.submit(now, std::move(request), std::move(done));
   const bool hide = students_.hide_reservations_ && request.written &&
                     std::holds_alternative<PlaceUpdate>(*request.written);
   store_.submit(
