@@ -356,7 +356,7 @@ void Replica::look_for_members(Time now, Seat own) {
     for (const Member& member : shard) {
       if (member == member_) continue;
       if (caller_.seen(member.address).link == 0) caller_.probe(now, member.address);
-      if (!planted(Bug::kAwaitHungDisks)) caller_.insist(now, member.address);
+      caller_.insist(now, member.address);
     }
   }
   for (const Address& address : unheard_newcomers(own)) caller_.probe(now, address);

@@ -107,9 +107,26 @@ TEST(Issuers, TheFirstKeepsWhatEarlierReleasesStoredAndNoOtherSeesIt) {
     EXPECT_EQ(Platform(cluster, kOld).place(), 100U);
     EXPECT_EQ(Platform(cluster, kNew).place(), 500U);
     EXPECT_EQ(Platform(cluster, "https://third").place(), std::nullopt);
-    // An earlier release gave the plain ids to a platform with no issuer too.
-    EXPECT_EQ(Platform(cluster, "").place().has_value(), claimed);
+    if (!claimed) {
+      EXPECT_EQ(Platform(cluster, "").place(), std::nullopt);
+    }
   }
+}
+
+// journal/bugs/K35-no-issuer-shares-first-issuers-places.md
+TEST(KnownBug, InAStoreOf031APlatformWithNoIssuerSeesTheFirstIssuersPlaces) {
+  StoreCluster cluster(2);
+  claim_as_an_earlier_release(cluster, kOld);
+  Platform(cluster, kOld).save(100);
+  EXPECT_EQ(Platform(cluster, kNew).place(), std::nullopt);
+  EXPECT_EQ(Platform(cluster, "").place(), 100U) << "it is mended";
+}
+
+TEST(Issuers, APlatformWithNoIssuerKeepsWhatItStoredAfter031HadChosenAnother) {
+  StoreCluster cluster(2);
+  claim_as_an_earlier_release(cluster, kOld);
+  cluster.write(kSeventeen, testing::record(1, 100));
+  EXPECT_EQ(Platform(cluster, "").place(), 100U);
 }
 
 TEST(Issuers, APlatformWithNoIssuerIsKeptApartToo) {
