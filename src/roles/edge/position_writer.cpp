@@ -226,21 +226,21 @@ std::optional<Places> PositionWriter::with_save(Time now, const PositionRecord& 
   Place saved = place_to_save(now);
   saved.time = std::max(saved.time, listed ? own->time : record.erased + 1);
   if (listed && own->sequence >= saved.sequence) saved = *own;
-  // A pause that is first keeps its time, as one that was made after it may be still to come.
+  // A pause that is first keeps its time, as one that was made after it may be still to come. So a
+  // replica times no first place after the others, and that is made up for here.
   const bool paused_later = is_later_pause(now, stored);
-  if (is_first(viewing_, stored)) {
-    if (!in_hand_.paused_ago && !in_haste_ && saved.sequence == in_hand_.sequence)
+  const bool first = is_first(viewing_, stored);
+  if (saved.sequence == in_hand_.sequence) {
+    if (paused_later && !first) {
+      saved.time = std::max(place_to_save(now).time, stored.front().time + 1);
+    } else if ((!in_hand_.paused_ago && !in_haste_) || !listed || (!first && saved != *own)) {
       saved.time = time_of_save(stored, viewing_, saved.time);
-  } else if (paused_later && saved.sequence == in_hand_.sequence) {
-    saved.time = std::max(place_to_save(now).time, stored.front().time + 1);
-  } else if (!listed || saved != *own) {
-    saved.time = time_of_save(stored, viewing_, saved.time);
+    }
   }
 
   std::vector<Place> places(stored.begin(), stored.end());
-  const bool moves_up =
-      !is_first(viewing_, stored) &&
-      (stored.empty() || paused_later || source == stored.begin() || follows(now, stored.front()));
+  const bool moves_up = !first && (stored.empty() || paused_later || source == stored.begin() ||
+                                   follows(now, stored.front()));
   if (moves_up) {
     // Whatever the clocks say, it is then later than any epoch that an earlier first was given.
     const WallTime earlier = stored.empty() ? 0 : stored.front().time;
