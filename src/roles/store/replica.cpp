@@ -81,8 +81,9 @@ Time Replica::poll(Time now) {
   if (keeper_.is_new()) join_store(now);
   if (phase() != Phase::kServing) network_.hurry();
   if (layout_seen_ != layout().number && !disk_failed_) take_seat(now);
-  if (now >= next_contact_) keep_in_touch(now);
+  // First, or a probe that has only just left would pass for one that does not get through.
   if (seat_ && now >= next_search_) look_for_members(now, *seat_);
+  if (now >= next_contact_) keep_in_touch(now);
   const Time next = seat_ ? std::min(advance_peers(now, *seat_), next_search_) : kNever;
   return std::min({caller_.poll(now), next_contact_, next});
 }
