@@ -1,7 +1,7 @@
 # While the edge that served the page is frozen, every lecture that it opens starts late
 
-**State:** partly fixed
-**Cost:** none
+**State:** fixed
+**Cost:** an edge that suddenly takes over twice as long, and over 100 ms, has its request repeated at one other
 
 An independent tester (a model) found it, and wrote this account.
 
@@ -17,6 +17,6 @@ An independent tester (a model) found it, and wrote this account.
 
 **How ordinary:** one frozen, cut or powered-off edge, with no proxy. Unlike K63 it needs no timing, and lasts as long as the fault.
 
-**Fix.** The page keeps the edge that answered last beside its list of edges, for all its lectures. The first request that meets the frozen edge still waits 500 ms.
+**Fix.** The page keeps the edge that answered last beside its list of edges, for all its lectures. It also keeps how long that took, and asks the first rival after twice that time: from 100 to 500 ms. The first click then took 425 ms, and the next seven 252 to 322.
 
-**Test.** "the page's next lecture does not wait for a frozen edge that the last one went round" in `web/test/session.test.ts`.
+**Tests.** "the page's next lecture does not wait for a frozen edge that the last one went round" and "nor is the first one late" in `web/test/session.test.ts`.

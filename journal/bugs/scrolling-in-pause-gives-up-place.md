@@ -1,6 +1,6 @@
 # A paused student who scrolls down the course's page loses their place on the edge
 
-**State:** partly fixed
+**State:** fixed
 **Cost:** up to seven paused frames of a student stay connected out of sight
 
 An independent tester (a model) found it, and wrote this account.
@@ -17,6 +17,7 @@ An independent tester (a model) found it, and wrote this account.
 
 **How ordinary:** pausing to read the notes below, at a peak.
 
-**Fix.** Frames already count each other over a `BroadcastChannel`, and hang up near the edge's limit. So only a frame that has no channel, in a sandbox or in Firefox with storage denied, still hangs up when it is scrolled away. Without that, its student's seventeenth frame could not play.
+**Fix.** Frames already count each other over a `BroadcastChannel`, and hang up near the edge's limit. One that is denied that, in a sandbox or in Firefox with storage denied, posts to the other frames of its tab instead.
+It cannot count other tabs, so of such frames only the tab's last used stays connected out of sight. One that lies in a shadow tree too can be found by no other, and still hangs up: otherwise its student's seventeenth frame could not play.
 
-**Tests.** "a frame that is scrolled away hangs up only among many" in `web/test/page-sockets.test.ts`, and "… keeps its connection only once it has played" in `web/test/browser/frames.test.ts`, which had demanded the bug.
+**Tests.** "a frame that is scrolled away hangs up only among many" in `web/test/page-sockets.test.ts`. In `web/test/browser/frames.test.ts`, "… keeps its connection only once it has played", which had demanded the bug, and "of sandboxed frames that are scrolled away, the last used stays connected".

@@ -1,6 +1,6 @@
 # In a full cluster, "Continue from 20:01" ends a playing student's stream and gives their place away
 
-**State:** partly fixed
+**State:** fixed
 **Cost:** none
 
 An independent tester (a model) found it, and wrote this account.
@@ -19,6 +19,6 @@ An independent tester (a model) found it, and wrote this account.
 
 **Fix.** The new viewing takes over the old one's connection, which holds the place, and the slot of a stream that was the student's own. The old viewing's last save is sent on it, and repeated on a connection for saving alone, which needs no room.
 
-**Limit.** A student who leaves a shared stream when no slot is free keeps their place on the edge, but waits for a slot, as after a seek in a pause.
+**A shared stream** frees no slot, so with none free that student still stood waiting. Such a stream now flows on until the new viewing is admitted. A refusal hands it back to the old viewing, with the frames that came meanwhile, as after a refused seek.
 
-**Test.** "taking an offer in a full cluster keeps the student's room there" in `web/test/places.test.ts`.
+**Tests.** "taking an offer in a full cluster keeps the student's room there" and "an offer that finds no slot leaves a shared stream playing" in `web/test/places.test.ts`.

@@ -85,6 +85,8 @@ export class Unable extends HttpError {}
 
 const TIMEOUT_MS = 5000;
 const HEDGE_MS = 500;
+// An edge that has been quick gets its first rival sooner, which leaves a start time for the rest.
+const LEAST_HEDGE_MS = 100;
 // In an outage every player asks, and a large route names every edge.
 const MOST_OTHER_EDGES = 3;
 const RENEW_BEFORE_MS = 60_000;
@@ -105,6 +107,8 @@ interface KnownEdges {
   all?: string[];
   /** The one that answered last. */
   host: string;
+  /** How long it took. */
+  took?: number;
 }
 
 /** The catalogue's script shares the player's. */
@@ -322,9 +326,18 @@ export class Api {
     const attempts: Promise<Response>[] = [];
     const anyAnswer = (): Promise<Response | undefined> =>
       Promise.any(attempts).catch(() => undefined);
+    let hedge = Math.min(Math.max(2 * (this.edges.took ?? HEDGE_MS), LEAST_HEDGE_MS), HEDGE_MS);
+    let unanswered = true;
     for (const host of this.hosts) {
-      attempts.push(this.ask(host, path, cache));
-      if (await Promise.race([anyAnswer(), delay(HEDGE_MS)])) break;
+      const asked = performance.now();
+      const note = (response: Response): Response => {
+        if (unanswered) Object.assign(this.edges, { host, took: performance.now() - asked });
+        unanswered = false;
+        return response;
+      };
+      attempts.push(this.ask(host, path, cache).then(note));
+      if (await Promise.race([anyAnswer(), delay(hedge)])) break;
+      hedge = HEDGE_MS;
     }
     const response = await anyAnswer();
     if (response) return response;
@@ -339,7 +352,6 @@ export class Api {
     const answered = response.status < 500 && (host === this.home || isFromAnEdge(response));
     if (!answered)
       throw isFromAnEdge(response) ? new Unable(503, await response.text()) : new HttpError(503);
-    this.edges.host = host;
     return response;
   }
 

@@ -1,4 +1,5 @@
 import type { Api } from "./api.js";
+import type { Channel } from "./frame-channel.js";
 import { WarmSocket } from "./warm-socket.js";
 
 // Chromium delays each handshake of a page by up to 5 s × 2^(n - 16), where n is about its failures
@@ -29,8 +30,8 @@ export class PageSockets {
   private readonly laterPages = new Set<number>();
 
   /** `otherPages` are the site's frames and tabs, which use up the same connections. */
-  constructor(private readonly otherPages?: BroadcastChannel) {
-    otherPages?.addEventListener("message", ({ data }: MessageEvent<PageNews>) => {
+  constructor(private readonly otherPages?: Channel) {
+    otherPages?.addEventListener("message", ({ data }: { data: PageNews }) => {
       if (data.used) this.laterPages.add(data.name);
       else this.laterPages.delete(data.name);
     });
@@ -91,9 +92,10 @@ export class PageSockets {
     this.tellOthers(true);
   }
 
-  /** Where the other pages cannot be counted, any `frugal` player may be one too many. */
+  /** Where other tabs cannot be counted, each has room for one `frugal` player at most. */
   mayStayConnected(player: object, frugal = false): boolean {
-    if (frugal && !this.otherPages) return false;
+    const { otherPages } = this;
+    if (frugal && (!otherPages || (otherPages.withinTab && this.laterPages.size > 0))) return false;
     return this.latestUsed.includes(player) && this.laterPages.size < PAUSED_PAGES_CONNECTED;
   }
 

@@ -8,6 +8,7 @@ import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
 import { FRAMES_PER_SECOND, isFinal, renditionOf, SPEEDS } from "./core/protocol.js";
 import type { Viewing } from "./core/viewing.js";
+import { openFrameChannel } from "./frame-channel.js";
 import { HlsLibrary } from "./media/hls-library.js";
 import { PlainPlayer } from "./media/plain-player.js";
 import { canDecode, Presentation } from "./media/presentation.js";
@@ -47,7 +48,7 @@ const LOOKS_AT_A_MISSING_LECTURE = 10;
 
 // Shared by all elements, as a page may replace one with another for the same lecture.
 const departures = new Departures();
-const sockets = new PageSockets(openChannel("convoy.used"));
+const sockets = new PageSockets(openChannel("convoy.used") ?? openFrameChannel("convoy.used"));
 window.addEventListener("pagehide", () => sockets.onLeft());
 const speakers = new Speakers(new URL(import.meta.url));
 const hlsLibrary = new HlsLibrary(new URL("hls.js", import.meta.url));

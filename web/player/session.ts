@@ -14,7 +14,7 @@ import type { BufferLimits } from "./core/frame-buffer.js";
 import { Ladder, type Rendition } from "./core/ladder.js";
 import { type Offer, OtherPlaces } from "./core/other-places.js";
 import { RateLimit } from "./core/pacing.js";
-import type { KeptPlace, PlayerMessage, RefusalReason } from "./core/protocol.js";
+import type { Frames, KeptPlace, PlayerMessage, RefusalReason } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
 import type { Device } from "./core/saver.js";
 import { type Still, Stills } from "./core/stills.js";
@@ -62,7 +62,7 @@ export class Session implements Environment {
   private readonly record: string;
   private device?: Device;
   /** From taking an offer until its play. */
-  private keptFeed?: Feed;
+  private bequest?: { feed: Feed; from: Viewing };
   private readonly routes: Routes;
   /** The student's, if they have not left it to the ladder. */
   private chosen?: Rendition;
@@ -241,7 +241,8 @@ export class Session implements Environment {
   takeOffer(frame: number): void {
     if (this.viewing?.stopped === false) {
       this.viewing.keepPlace();
-      if (this.viewing.feed.edge !== undefined) this.keptFeed = this.viewing.bequeathFeed();
+      if (this.viewing.feed.edge !== undefined)
+        this.bequest = { feed: this.viewing.bequeathFeed(), from: this.viewing };
     }
     this.retire();
     this.releaseDevice();
@@ -329,7 +330,7 @@ export class Session implements Environment {
   }
 
   private beginViewing(actedAt: number): void {
-    const { lecture, position, options } = this;
+    const { lecture, position, options, bequest } = this;
     // This one may be refused before it has a position, and the next must then start here too.
     if (this.viewing?.id) this.startAt(position);
     const frame = this.chosenFrame();
@@ -350,7 +351,8 @@ export class Session implements Environment {
       actedAt,
       speed,
       limits,
-      feed: this.keptFeed,
+      feed: bequest?.feed,
+      handBack: bequest && ((feed, missed) => this.returnTo(bequest.from, feed, missed)),
       ladder: this.ladder,
       // In a newly chosen quality it is not merely sharper: the buffer cannot play in its stead.
       still: () => (this.viewing?.buffer.outdated ? undefined : this.still?.buffer),
@@ -362,14 +364,24 @@ export class Session implements Environment {
       onTrouble,
     });
     this.viewing = viewing;
-    this.keptFeed = undefined;
+    this.bequest = undefined;
     this.tick();
+  }
+
+  /** As after a refused seek, the old video plays on. */
+  private returnTo(viewing: Viewing, feed: Feed, missed: Frames[]): void {
+    this.releaseDevice();
+    this.options.departures.recall(viewing);
+    this.viewing = viewing;
+    this.device = viewing.device;
+    this.startAt(viewing.position);
+    viewing.takeBackFeed(feed, missed);
   }
 
   /** The connection stays until the last save is answered. */
   close(): void {
     this.closed = true;
-    this.keptFeed?.close();
+    this.bequest?.feed.close();
     this.api.leaveLecture();
     this.options.sockets.onClosed(this);
     this.retire();

@@ -213,7 +213,12 @@ test("on a link known to be slow, that frame gets its time", async (t) => {
 
 describe("KnownBug", () => {
   test("a recording starts late if its edge freezes just after it has admitted", async (t) => {
-    const wait = await timeToStart(pageOfARecording(t), 15);
+    const page = pageOfARecording(t);
+    const wait = await timeToStart(page, 15);
+    await page.run(2000);
+    assert(wait < 2 * SILENCE_MS, `the start took ${wait} ms`);
+    assert.deepEqual(page.troubles, []);
+    assert.equal(page.store.frames.length, 1);
     assert.throws(() => assertOnTime(wait), /the start took/);
   });
 });

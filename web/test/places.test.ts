@@ -455,6 +455,41 @@ test("only a save that needs a ticket, or is the last, asks not to be gathered",
   assert(awaited().at(-1));
 });
 
+test("an offer that finds no slot leaves a shared stream playing", async (t) => {
+  const page = returning(t);
+  const session = await page.watch(500);
+  page.a.refusal = page.b.refusal = "no_slot";
+  session.tick();
+  const { position: left, viewing } = session;
+  session.takeOffer(3000);
+  await play(page, session);
+  assert(session.viewing === viewing && !session.paused);
+  assert(session.position > left + 30 && session.position < left + 40, `at ${session.position}`);
+  assert.deepEqual(page.troubles, [{ kind: "refused", reason: "no_slot", retrying: false }]);
+  await page.run(6000);
+  assert(session.position > left + 170);
+  assert.equal(page.openConnections.length, 1);
+  assert.deepEqual(offered(session), [3000]);
+  page.a.refusal = page.b.refusal = undefined;
+  session.tick();
+  const leftAgain = session.position;
+  session.takeOffer(3000);
+  await play(page, session);
+  await assertKeeps(page, session, [leftAgain]);
+});
+
+test("the old stream's failure does not disturb an offer that is being taken", async (t) => {
+  const page = returning(t);
+  const session = await page.watch(500);
+  session.tick();
+  const left = session.position;
+  page.openConnections[0]!.say({ type: "interrupted", frame: left + 5 });
+  session.takeOffer(3000);
+  await play(page, session);
+  assert(session.position > 3020);
+  await assertKeeps(page, session, [left]);
+});
+
 test("taking an offer in a full cluster keeps the student's room there", async (t) => {
   const page = returning(t);
   const session = await page.watch(500);

@@ -248,6 +248,19 @@ test("a step up that overflows a slow link's queue waits until the cushion cover
   }
 });
 
+for (const kbit_s of [1000, 1500, 3000]) {
+  test(`so does one on ${kbit_s} kbit/s whose key frame alone overflows the queue`, () => {
+    for (let frame = 1000; frame < 1000 + KEY_INTERVAL; frame += 10) {
+      const rig = new Rig(kbit_s, 1280, { plays: false });
+      rig.queueMs = 250;
+      rig.play(frame);
+      rig.run(20);
+      assert(rig.shown.some(({ rendition }) => rendition !== SMALL));
+      assert.equal(rig.frozen(), 0, `from frame ${frame}`);
+    }
+  });
+}
+
 test("the history goes before a switch, as the new stream has none", () => {
   const rig = new Rig(100_000);
   rig.run(4);
@@ -346,7 +359,11 @@ test("a play straight after a paused seek does not wait for the sharp picture", 
 });
 
 describe("KnownBug", () => {
-  const assertLate = (wait: number): void => assert.throws(() => assertOnTime(wait), /frame took/);
+  // The right frame does come, once the link has carried what was ahead of it.
+  const assertLate = (wait: number): void => {
+    assert(wait < 1500, `it took ${wait} ms`);
+    assert.throws(() => assertOnTime(wait), /frame took/);
+  };
 
   test("a play waits behind a paused seek's picture that is on its way", () => {
     assertLate(playAfterSeek(0.06));

@@ -208,6 +208,22 @@ test("the page's next lecture does not wait for a frozen edge that the last one 
   assert(page.now() - began <= 50);
 });
 
+test("nor is the first one late", async (t) => {
+  const page = new Page(t);
+  await page.open();
+  page.a.state = "frozen";
+  const began = page.now();
+  await page.open();
+  assert(page.now() - began <= 150);
+});
+
+test("an edge that is known to be slow gets no rival", async (t) => {
+  const page = new Page(t);
+  page.httpDelay = 300;
+  for (let lectures = 0; lectures < 3; lectures++) await page.open();
+  assert(page.fetched.every(({ edge }) => edge === "a"));
+});
+
 test("a change of speed at a frozen edge takes little longer than a seek", async (t) => {
   const page = new Page(t);
   const session = await page.watch(1000);

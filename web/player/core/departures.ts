@@ -18,6 +18,12 @@ export class Departures {
     this.waiting.push({ record, viewing });
   }
 
+  /** It goes on after all. */
+  recall(viewing: Viewing): void {
+    this.waiting = this.waiting.filter((each) => each.viewing !== viewing);
+    this.inUse.add(viewing.device);
+  }
+
   /**
    * The store keeps a place for each device, so each player is a device of its own. One that
    * `continues` from an unsaved position goes on as the device that left it.

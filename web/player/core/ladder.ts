@@ -32,6 +32,8 @@ const KEY_FRAME_SHARE = 0.4;
 // A step up sends a burst, which may lose a packet. TCP mends that within about this time.
 const LOSS_MS = 400;
 const LOSSES_IN_A_STEP = 5;
+// A step to a rendition that takes this share of the link is sure to overflow its queue.
+const OVERFLOWING_LOAD = 2 / 3;
 // A link with less jitter is unlikely to be one that loses packets.
 const LOSSY_JITTER_MS = 6;
 // Enough for the stream to be hurried too, so that a step up can come with the second key frame.
@@ -162,7 +164,9 @@ export class Ladder {
       const load = Math.min(mean_kbit_s / this.capacity, 1);
       const forLosses = Math.min(this.path.cushion, LOSS_MS + LOSSES_IN_A_STEP * load * lossy);
       // A steady link loses packets too, if it is so slow that the step's burst overflows its queue.
-      return lead - forLosses * Math.min(this.jitter / LOSSY_JITTER_MS + load, 1) ** 2;
+      return (
+        lead - forLosses * Math.min(this.jitter / LOSSY_JITTER_MS + load / OVERFLOWING_LOAD, 1) ** 2
+      );
     };
     // Key frames that are too small to be delayed prove nothing, and only a try will tell.
     const unseen = keyBytes > 0 && this.probes.some(({ delay }) => delay < 2 * UNSEEN_DELAY_MS);

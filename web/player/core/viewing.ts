@@ -71,6 +71,8 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   limits: BufferLimits;
   /** That of the viewing which the student has just left, and so their place in the cluster. */
   feed?: Feed;
+  /** If its frames still flow, a refusal hands it back, with those that have come meanwhile. */
+  handBack?: (feed: Feed, missed: Frames[]) => void;
   /** What the page has learnt of its link. */
   ladder?: Ladder;
   /** Frames of a paused picture that is sharper than the buffer's. */
@@ -120,6 +122,8 @@ export class Viewing implements FeedListener {
   private readonly log = new ScreenLog();
   /** While interrupted, the frames before this one still come. */
   private heldUntil = 0;
+  /** Of the viewing that left this one its feed. */
+  private missed: Frames[] = [];
 
   constructor(
     private readonly environment: Environment,
@@ -315,28 +319,44 @@ export class Viewing implements FeedListener {
     this.place.save(this.position);
   }
 
-  stop(): void {
+  stop(halts = true): void {
     if (this.stopped) return;
     this.connectAt = -Infinity;
     this.stopAtPicture();
     this.savePlace();
     this.playhead.position = this.position;
     this.playhead.hold();
-    this.halt();
+    if (halts) this.halt();
     this.jump = undefined;
     this.place.run = "starting";
     this.mode = "stopped";
     this.lastSaveBy = this.environment.now() + LAST_SAVE_MS;
   }
 
-  /** Stops, and leaves its feed to the next viewing. The last save goes on by another connection. */
+  /**
+   * Stops, and leaves its feed to the next viewing. The last save goes on by another connection.
+   * A shared stream frees no slot for that viewing, so it flows on in case there is none.
+   */
   bequeathFeed(): Feed {
-    const { feed } = this;
-    this.stop();
+    const { feed, supply } = this;
+    const steady = !this.paused && !this.jump && !supply.victim && !supply.patient;
+    this.stop(!(steady && feed.reception.shared && !feed.asking));
     if (feed.edge !== undefined && this.saver.sendDue) this.sendSave();
     this.feed = new Feed(this.environment, this.routes, this.options.lecture.frames, this);
     this.saver.onLinkChanged(true);
     return feed;
+  }
+
+  /** Undoes `bequeathFeed`. */
+  takeBackFeed(feed: Feed, missed: Frames[]): void {
+    this.feed.close();
+    this.feed = feed;
+    feed.listener = this;
+    this.mode = "playing";
+    this.saver.press();
+    this.saver.onLinkChanged(true);
+    for (const frames of missed) this.onFrames(frames);
+    this.runScreen();
   }
 
   /** Gives up the last save too. */
@@ -396,6 +416,7 @@ export class Viewing implements FeedListener {
 
   onAdmitted(play: Play, admitted: Message<"admitted">): void {
     if (this.id === 0) this.onBegun(play, admitted);
+    this.missed = [];
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
     this.supply.regain();
@@ -427,6 +448,8 @@ export class Viewing implements FeedListener {
   onRefused(reason: Refusal, retry: number, cause?: Cause): void {
     const full = reason === "no_slot" || reason === "edge_full";
     const shrinks = full && this.awaitsAnswer && this.outgrowsPlace(this.jump?.rendition);
+    if (full && !shrinks && this.id === 0 && this.feed.flowing && !this.paused)
+      return this.handBack(reason);
     this.cramped ||= shrinks;
     if (this.booking && this.awaitsAnswer) {
       // The booking took the place of any request that had no answer yet.
@@ -500,7 +523,14 @@ export class Viewing implements FeedListener {
     });
   }
 
+  private handBack(reason: Refusal): void {
+    this.stop(false);
+    this.options.handBack?.(this.bequeathFeed(), this.missed);
+    this.options.onTrouble({ kind: "refused", reason, retrying: false });
+  }
+
   onFrames(frames: Frames, leadIn?: Frames): void {
+    if (this.id === 0) return void this.missed.push(frames);
     this.advanceScreen();
     const { playhead } = this;
     this.buffer.continueFrom((leadIn ?? frames).first);
@@ -538,6 +568,7 @@ export class Viewing implements FeedListener {
   }
 
   onRevived(): void {
+    if (this.id === 0) return;
     const { jump, playhead } = this;
     // The edge may have been frozen, so a stalled screen still waits for an acknowledgement.
     if (this.supply.lost) this.framesAt = -Infinity;
@@ -550,6 +581,7 @@ export class Viewing implements FeedListener {
   }
 
   onLost({ edge, sign, letGo, retry = 0 }: Loss): void {
+    if (this.id === 0) return;
     this.heldUntil = 0;
     if (this.feed.reception.owesFirstFrame) return this.startAgain(retry);
     // A viewer who was waiting for a stream to pass has no companions, and can simply ask again
@@ -574,6 +606,8 @@ export class Viewing implements FeedListener {
   }
 
   onNotice(notice: Notice): void {
+    if (this.id === 0 && (notice.type === "interrupted" || notice.type === "rewound"))
+      return this.feed.abandonFrames();
     if (notice.type === "interrupted") {
       const { owesFirstFrame, next } = this.feed.reception;
       // A first frame that the edge holds still comes on time.

@@ -278,3 +278,23 @@ test("each of eighteen frames in the window plays in turn, with one edge", async
   }
   assert(Date.now() < opened + 45_000, "it has waited for connections to run out");
 });
+
+test("of sandboxed frames that are scrolled away, the last used stays connected", async (t) => {
+  const browser = await launchBrowser();
+  t.after(() => browser.close());
+  const inner = addressOf("localhost", elementFor(await cluster.convoy("token", "sandy")));
+  const frame = `<iframe sandbox="allow-scripts" width=400 height=300 src="${inner}"></iframe>`;
+  const viewer = await Viewer.open(browser, addressOf("localhost", frame + frame + LONG));
+  const views = viewer.page.frames().slice(1);
+  for (const view of views) {
+    await until(view, "player.duration > 0");
+    await view.evaluate("void player.play()");
+    await until(view, "player.currentTime > 1");
+    await view.evaluate("player.pause()");
+    await until(view, "player.session.viewing.saver.unsettled === undefined");
+  }
+  await viewer.page.evaluate("scrollTo(0, 2000)");
+  for (const view of views) await until(view, "player.session.frugal");
+  await until(views[0]!, "!player.diagnostics.edge");
+  assert(await views[1]!.evaluate("player.session.tick(), player.diagnostics.edge"), "it hung up");
+});
