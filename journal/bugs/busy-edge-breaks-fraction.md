@@ -1,7 +1,7 @@
 # A nearly full edge steers less, and the streams pass the bound
 
-**State:** open
-**Cost:** none
+**State:** fixed for a full link, and open for a full core
+**Cost:** streams, and on that core some refusals
 
 Found by an independent tester (a model). With 4,000 viewers of `brief` on one edge core, or on a link that was 88% booked, the worst minute took 103 to 111% of promise 5's bound. With room to spare it took 90%. 3915fcf has the same rule.
 
@@ -11,4 +11,16 @@ Found by an independent tester (a model). With 4,000 viewers of `brief` on one e
 
 Giving the room to the largest audiences first would not help the tester's edge, which had one lecture. The 480 ms of a window's budget pay for batches, delays and steering, so with no writes to spare, one of the rate, the room and the fraction must give.
 
-**Test.** `KnownBug.AnEdgeThatIsNearlyFullPassesTheBoundOfBrief`, at 105% of the bound. `convoy_steering_share` is below 1 while it happens.
+**What helped.** Later, [saving the writes on the largest audiences first](../company.md#a-nearly-full-edge) brought the simulated link to 97%.
+
+**What is left.** A simulated core under 2,500 viewers, in the sixth minute. The real programs were not measured again.
+
+| Booked | Streams, over the bound | Refusals in six minutes |
+|---|---|---|
+| 79% | 99.4% | 265 |
+| 83% | 100.5% | 1,695 |
+| 85% | 101.3% | 2,792 |
+
+`convoy_steering_share` is about a half while that happens.
+
+**Tests.** `KnownBug.AnEdgeWhoseCoreIsNearlyFullPassesTheBoundOfBrief` is expected to fail, by under 5%. `Fraction.AnEdgeThatIsNearlyFullKeepsTheBoundOfBrief` has the link. Both check that no other promise breaks.

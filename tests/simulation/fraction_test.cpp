@@ -1,21 +1,24 @@
 // The fifth promise on a real edge. tests/tools/sim judges the planner alone.
 
-#include "tools/check/fraction.h"
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
+#include "tools/check/fraction.h"
 #include "tools/trace/workload.h"
 
 namespace convoy::testing {
 namespace {
 
-TEST(Fraction, AnEdgeThatIsNearlyFullKeepsTheBoundOfBrief) {
-  constexpr double kViewers = 2500;
-  constexpr double kLinkRate = kViewers * 2900;  // Admission books 87% of it.
+constexpr double kViewers = 2500;
+
+// The streams of `brief` in its sixth minute, over their bound. No other promise may break.
+double share_of_the_bound(const std::function<void(Machine&)>& limit) {
   constexpr Duration kSteady = 300s;
   constexpr Duration kEnd = kSteady + 60s;
   Simulation simulation(kSeed, {.edges = 1, .stream_servers = 2, .slots = 10'000, .gauges = true});
   EdgeNode& node = simulation.cluster().edges[0];
-  node.host().machine().set_link(kLinkRate, kLinkRate);
-  simulation.add(
+  limit(node.host().machine());
+  const std::size_t audience = simulation.add(
       {make_workload({.name = "steady-brief", .scale = kViewers / 20'000, .until = kEnd}), kEnd,
        /*timeshift=*/0s});
 
@@ -27,7 +30,20 @@ TEST(Fraction, AnEdgeThatIsNearlyFullKeepsTheBoundOfBrief) {
     streams += static_cast<double>(stats.streams);
     bound += check::bound_of_habit("brief", false).value().early * std::sqrt(stats.fed_viewers);
   }
-  EXPECT_LE(streams, bound);
+  finish_with_no_harm_to(simulation, {audience});
+  return streams / bound;
+}
+
+TEST(Fraction, AnEdgeThatIsNearlyFullKeepsTheBoundOfBrief) {
+  constexpr double kLinkRate = kViewers * 2900;  // Admission books 87% of it.
+  EXPECT_LE(share_of_the_bound([](Machine& edge) { edge.set_link(kLinkRate, kLinkRate); }), 1);
+}
+
+// Admission books 85% of the core.
+TEST(KnownBug, AnEdgeWhoseCoreIsNearlyFullPassesTheBoundOfBrief) {
+  const double share = share_of_the_bound([](Machine& edge) { edge.set_core({43e-6, 0}); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(share, 1), "share");
+  EXPECT_LT(share, 1.05);
 }
 
 }  // namespace
