@@ -24,7 +24,7 @@ But once four students had looked at the first seconds, the rest of the plot was
 The figures below are from before that.
 
 An erasure at first left those 16 bits. It now reads every lecture's figures, as no list says what a student watched once their summaries have expired. That was not timed with many lectures.
-A mark that another student shares goes too, which only keeps a span blank for longer. Four bits would have needed no erasing, but then five students show as five only half of the time.
+A mark that another student shares goes too, which keeps a span blank for longer, so [marks were lengthened](bugs/erasures-blank-others-figures.md). Four bits would have needed no erasing, but then five students show as five only half of the time.
 
 Two readings could still differ by one student, until [changes too needed five](bugs/K30-two-readings-show-one-student.md).
 

@@ -213,6 +213,12 @@ class InAFolder(unittest.TestCase):
         self.assertEqual(self.create(4, key="k").getheader("Location"), upload)
         self.assertEqual(self.ask("DELETE", upload).status, 204)
 
+    def test_an_upload_gives_back_its_metadata_as_they_were_sent(self):
+        sent = f"release bmV2ZXI=,course {base64.b64encode(self.course.encode()).decode()},filetype eA==,flag"
+        upload = self.ask("POST", "/v1/uploads", None, {"Upload-Length": 4, "Upload-Metadata": sent}).getheader("Location")
+        self.assertEqual(self.ask("HEAD", upload).getheader("Upload-Metadata"), sent)
+        self.assertEqual(self.ask("DELETE", upload).status, 204)
+
     def test_limits_refuse_before_any_byte(self):
         self.restart(largest_upload_mib=1, waiting_jobs=8)
         self.assertEqual(self.ask("OPTIONS", "/v1/uploads").getheader("Tus-Max-Size"), str(2**20))

@@ -28,13 +28,15 @@ void to_json(nlohmann::json& nlohmann_json_j, const Upload& nlohmann_json_t) {
   CONVOY_REQUIRED_FIELDS(NLOHMANN_JSON_TO)
   nlohmann_json_j["order"] = nlohmann_json_t.order;
   nlohmann_json_j["key"] = nlohmann_json_t.key;
+  nlohmann_json_j["metadata"] = nlohmann_json_t.metadata;
 }
 
-// Records up to 0.5.0 have no order and no key.
+// Records up to 0.5.0 have no order, key or metadata.
 void from_json(const nlohmann::json& nlohmann_json_j, Upload& nlohmann_json_t) {
   CONVOY_REQUIRED_FIELDS(NLOHMANN_JSON_FROM)
   nlohmann_json_t.order = nlohmann_json_j.value("order", 0.0);
   nlohmann_json_t.key = nlohmann_json_j.value("key", "");
+  nlohmann_json_t.metadata = nlohmann_json_j.value("metadata", "");
 }
 
 namespace {

@@ -11,7 +11,8 @@ struct Upload {
   enum class State : std::uint8_t { kReceiving, kWaiting, kConverting, kDone, kFailed, kDiscarded };
 
   std::string id;
-  std::string key;  // Its client's name for the request that made it, if any.
+  std::string key;       // Its client's name for the request that made it, if any.
+  std::string metadata;  // The header Upload-Metadata of that request.
   std::string course;
   std::string course_title;
   std::string filename;

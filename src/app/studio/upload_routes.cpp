@@ -50,6 +50,7 @@ Upload upload_for(const net::HttpRequest& request) {
   const std::string& title = metadata["title"];
   return {
       .key = media::as_title(metadata["key"]),
+      .metadata = std::string(request.header("upload-metadata")),
       .course = media::checked_course(metadata["course"]),
       .course_title = media::as_title(metadata["course_title"]),
       .filename = media::as_title(metadata["filename"]),
@@ -103,12 +104,13 @@ std::string revision_of(const Upload& upload) {
 
 net::HttpResponse status_of(const Upload& upload) {
   net::HttpResponse response = json_response(describe(upload));
-  response.headers = {
-      {"Upload-Offset", std::to_string(upload.offset)},
-      {"Upload-Length", std::to_string(upload.length)},
-      {"Upload-Metadata",
-       fmt::format("filename {},title {},course {}", absl::Base64Escape(upload.filename),
-                   absl::Base64Escape(upload.title), absl::Base64Escape(upload.course))}};
+  // For a record of release 0.5.0.
+  const std::string known =
+      fmt::format("filename {},title {},course {}", absl::Base64Escape(upload.filename),
+                  absl::Base64Escape(upload.title), absl::Base64Escape(upload.course));
+  response.headers = {{"Upload-Offset", std::to_string(upload.offset)},
+                      {"Upload-Length", std::to_string(upload.length)},
+                      {"Upload-Metadata", upload.metadata.empty() ? known : upload.metadata}};
   return response;
 }
 

@@ -1,9 +1,15 @@
 #include "protocol/viewings/figures.h"
 
+#include <bitset>
+
 #include "protocol/routing/hashing.h"
 
 namespace convoy::viewings {
 namespace {
+
+constexpr std::uint32_t kLongMark = 1U << 31;
+
+std::uint16_t short_form(std::uint32_t mark) { return mark; }
 
 void stop_counting_students(Span& span) {
   span.set_enough_students(true);
@@ -20,10 +26,14 @@ void add_span(Span& total, const Span& span) {
 
 }  // namespace
 
-std::uint16_t mark_of(std::uint64_t student, LectureId lecture) { return mix(student, lecture); }
+std::uint32_t mark_of(std::uint64_t student, LectureId lecture) {
+  return static_cast<std::uint32_t>(mix(student, lecture)) | kLongMark;
+}
 
-void count_student(Span& span, std::uint16_t mark) {
-  if (span.enough_students() || std::ranges::count(span.students(), mark) != 0) return;
+void count_student(Span& span, std::uint32_t mark) {
+  if (span.enough_students() ||
+      std::ranges::count(span.students(), short_form(mark), short_form) != 0)
+    return;
   span.add_students(mark);
   if (span.students_size() >= kEnoughStudents) stop_counting_students(span);
 }
@@ -44,11 +54,15 @@ bool disclose(Figures& figures) {
 }
 
 bool forget_students(Figures& figures, const std::set<std::uint32_t>& marks) {
+  std::bitset<1 << 16> short_marks;
+  for (const std::uint32_t mark : marks) short_marks.set(short_form(mark));
+  const auto is_theirs = [&](std::uint32_t mark) {
+    return mark >= kLongMark ? marks.contains(mark) : short_marks.test(short_form(mark));
+  };
   bool found = false;
   for (auto& [index, span] : *figures.mutable_spans()) {
     auto& students = *span.mutable_students();
-    const auto gone = std::remove_if(students.begin(), students.end(),
-                                     [&](std::uint32_t mark) { return marks.contains(mark); });
+    const auto gone = std::remove_if(students.begin(), students.end(), is_theirs);
     found = found || gone != students.end();
     students.erase(gone, students.end());
   }

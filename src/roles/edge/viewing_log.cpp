@@ -34,7 +34,7 @@ bool add_waits(viewings::Row& row, const wire::Seen& seen) {
 }
 
 // `after` is where the viewing's last run ended, or 0.
-void add_run(viewings::Figures& figures, std::uint16_t student, Frame after, Frame first,
+void add_run(viewings::Figures& figures, std::uint32_t student, Frame after, Frame first,
              Frame end) {
   const auto span_at = [&](Frame frame) {
     return &(*figures.mutable_spans())[frame / kSpanFrames];
@@ -98,7 +98,7 @@ void ViewingLog::on_seen(Time now, const Viewer& viewer, const wire::Seen& seen)
   Connection* connection = touch(now, viewer);
   if (connection == nullptr) return;
   viewings::Figures* figures = figures_for(viewer);
-  const std::uint16_t student =
+  const std::uint32_t student =
       viewings::mark_of(viewer.grant.proof.student, viewer.group->lecture);
   // A player is believed only as far as it has had time to show the frames. It may have shown a
   // full buffer before it connected.

@@ -207,6 +207,26 @@ TEST_F(ViewingArchiveTest, AnErasureTakesTheStudentsMarkOutOfTheFigures) {
   EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 7);
 }
 
+TEST_F(ViewingArchiveTest, AnErasureLeavesTheMarkOfAnotherStudentWhoseShortMarkIsTheSame) {
+  const std::uint32_t mark = viewings::mark_of(1, kLecture);
+  std::uint64_t other = 2;
+  while (((viewings::mark_of(other, kLecture) ^ mark) & 0xffff) != 0) ++other;
+  receive(batch(1));
+  archive.file_batches(kNow);
+  archive.erase(other, kNow);
+  EXPECT_EQ(marks(), std::vector{mark});
+}
+
+TEST(Figures, AShortMarkOfAnEarlierReleaseIsStillItsStudents) {
+  const std::uint32_t mark = viewings::mark_of(1, 100'000);
+  viewings::Figures figures;
+  viewings::Span& span = (*figures.mutable_spans())[0];
+  span.add_students(mark & 0xffff);
+  count_student(span, mark);
+  EXPECT_EQ(span.students_size(), 1);
+  EXPECT_TRUE(forget_students(figures, {mark}));
+}
+
 TEST_F(ViewingArchiveTest, SummariesExpireWhenTheirDaysHaveReallyPassed) {
   receive(batch(1));
   archive.file_batches(kNow + 400 * kDay);

@@ -58,7 +58,9 @@ TEST_F(ViewingLogTest, AStudentCountsOnceAndOnlyInTheSpansThatTheyWatch) {
   log.on_seen(now, viewer, {.runs = {0, 10}});
   const viewings::Batch batch = take();
   EXPECT_EQ(batch.figures(0).spans().at(0).students_size(), 2);
-  EXPECT_EQ(batch.figures(0).spans().at(1).students_size(), 1);
+  EXPECT_THAT(
+      batch.figures(0).spans().at(1).students(),
+      ElementsAre(viewings::mark_of(viewer.grant.proof.student - 1, viewer.group->lecture)));
 }
 
 TEST_F(ViewingLogTest, ATeacherHasASummaryButIsInNoFigure) {
