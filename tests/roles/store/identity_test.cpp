@@ -221,6 +221,38 @@ TEST(StrayStore, OnReplacedNodesTakesNoClientFromTheRealOneDuringAnOutage) {
   EXPECT_EQ(cluster.read_many(kKeys), kKeys);
 }
 
+TEST(StrayStore, WhatIsLeftOfALostStoreKeepsNoOtherNodesFromFoundingOne) {
+  StoreCluster cluster;
+  ASSERT_EQ(cluster.write_many(kKeys), kKeys);
+  for (const Address& address : kFirstShard) cluster.node(address).stop();
+  const std::vector<Address> others{"x", "y", "z"};
+  for (const Address address : {"x", "y", "z", "a0"}) {
+    cluster.node(address).configure({others});
+    cluster.node(address).start();
+  }
+  EXPECT_TRUE(cluster.run_until_ready(others));
+}
+
+TEST(KnownBug, ClearedNodesWhoseSeatsHaveChangedHandsTwiceFoundAnother) {
+  StoreCluster cluster;
+  replace_and_clear_every_node(cluster);
+  const std::vector<Address> second{"new-a0", "new-b0", "new-c0"};
+  for (const Address& leaving : second) {
+    cluster.node("new-" + leaving).configure({second});
+    cluster.node("new-" + leaving).start();
+    const Operator<store::change_layout> job(cluster.world.host("operator"), second,
+                                             store::Replacement{leaving, "new-" + leaving}, 1);
+    ASSERT_TRUE(cluster.run_until([&] { return job.session().outcome().has_value(); }, 60s));
+    ASSERT_TRUE(job.session().outcome().value().success);
+  }
+  cluster.world.run_for(1s);
+  for (const Address& address : kFirstShard) cluster.node(address).start();
+  cluster.world.run_for(5s);
+  cluster.restart_client();
+  const PositionStore::Result result = cluster.read(key(1));
+  EXPECT_TRUE(result.quorum && !result.place()) << "it is mended";
+}
+
 TEST(KnownBug, ClearedNodesThatTheStoreCannotReachFoundAnother) {
   StoreCluster cluster;
   replace_and_clear_every_node(cluster);
