@@ -11,4 +11,6 @@ Giving `none` a prefix would hide every acknowledged place of the second. Doing 
 
 Only the operator knows. A platform that is given any issuer of its own is kept apart.
 
-**Test.** `Issuers.TheFirstKeepsWhatEarlierReleasesStoredAndNoOtherSeesIt` asserts the sharing in its last line.
+**Attempt.** The prefix was tried. It ended the sharing, and `Issuers.APlatformWithNoIssuerKeepsWhatItStoredAfter031HadChosenAnother` then lost its acknowledged place. It was undone.
+
+**Test.** `KnownBug.InAStoreOf031APlatformWithNoIssuerSeesTheFirstIssuersPlaces`.

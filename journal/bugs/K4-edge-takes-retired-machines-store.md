@@ -15,3 +15,8 @@ Having edges remember their store was rejected: a new edge has no memory, and a 
 **What is left.** Cleared nodes still found a store if no member can reach them as they start, or if each seat has changed hands twice. They then see what the nodes of a new installation see.
 An edge with no memory and the old config sees what a new installation's does, too. So no rule of theirs can found the one store and not the other.
 Only a founding on the operator's word could, which every installation and every recovery would then need. `KnownBug.ClearedNodesThatTheStoreCannotReachFoundAnother` shows it.
+
+**Second attempt,** for seats that have changed hands twice. Members also looked for every node of their own config. That did not help once their configs had moved on (`KnownBug.ClearedNodesWhoseSeatsHaveChangedHandsTwiceFoundAnother`).
+And one old disk that was given a new store's config kept that store from being founded (`StrayStore.WhatIsLeftOfALostStoreKeepsNoOtherNodesFromFoundingOne`). It was undone.
+
+**Not built.** A list of each seat's earlier holders in the layout would mend that half. A list of retired addresses in etcd might mend both, but no store could then be founded without etcd.

@@ -9,4 +9,6 @@ An independent tester (a model) found it. In a freeze of 12 s a phone was paused
 
 **Fix.** A replica no longer moves the first place's time past the others'. The edge does that, and only for a save that is not a pause. A pause that goes first takes the time at which it was made, whatever its place had been given behind the first.
 
-**Tests.** `Saving.ARetriedPauseDoesNotOutrankALaterOneThatWasStoredBeforeIt`. `TheFirstPlaceIsTimedAfterASaveWhoseClockWasFast` guards the old rule.
+**First attempt.** The edge did so only while the place was still first. Four seeds of `Storm.NoStepOfAClockLosesAPlace` displaced it meanwhile, and it was pushed out before older ones.
+
+**Tests.** `Saving.ARetriedPauseDoesNotOutrankALaterOneThatWasStoredBeforeIt`, which failed without the fix. `TheFirstPlaceIsTimedAfterASaveWhoseClockWasFast` guards the old rule.

@@ -17,4 +17,5 @@ A tab that retries after more than 30 days finds no note, and is listed again.
 **Rejected.** A longer record: replicas and edges of 0.5.0 refuse it, so an upgrade could not roll. A blank place as a tombstone: a full list has no room for one, and that is where a place is lost.
 One list of notes for each record: enough reloads outrun it, and an erasure would have to find it.
 
-**Tests.** `Saving.ARetriedPauseIsListedOnlyIfItsPlaceWasReplacedAtAnotherFrame`, `ARetriedPauseWhosePlaceWasPushedOutPushesOutNoLaterOne` and `APlaceStaysUntilItsNoteIsStored`.
+**Tests.** `Saving.ARetriedPauseIsListedOnlyIfItsPlaceWasReplacedAtAnotherFrame`, `ARetriedPauseWhosePlaceWasPushedOutPushesOutNoLaterOne` and `APlaceStaysUntilItsNoteIsStored`, which all failed without the fix.
+The script and its control exit 0, and so did the script with all replicas of 0.5.0, and with two replicas and one edge of it.

@@ -12,5 +12,6 @@ An independent tester (a model) found it. With a log cut, deleted or given a wro
 An unsynced receipt would cost nothing, but after a power cut it is up to 30 s old, and those are the very writes in question. Syncing the files in turn [proved too slow](receipt-halves-bearable-sync-time.md).
 
 **Test.** `Soundness.ALogThatWasCutIsNoticed`, `ARecordWhoseLengthGrewIsNoticed` and the two of a missing log, which failed without the fix. Seeded faults cut logs too, and lose saves if that goes unnoticed. They take the noticing as given, as the simulated disk has no files.
+`LogDamage` checks the noticing, by seeded damage to real logs. All 30 of its seeds failed with the check of the seal taken out.
 
 The script and its control exit 0.

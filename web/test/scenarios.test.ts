@@ -89,7 +89,7 @@ class Stage implements Environment {
     else if (word === "continue") this.play(undefined);
     else if (word === "seek") this.viewing!.seek(value);
     else if (word === "speed") this.viewing!.setSpeed(value);
-    else if (word === "pause" || word === "resume") this.viewing![word]();
+    else if (word === "pause" || word === "resume" || word === "stop") this.viewing![word]();
     else if (word === "wait") this.wait(value);
     else if (word === "route") this.route = rest;
     else if (word === "frozen") this.frozen = rest;

@@ -60,6 +60,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     if (word == "speed") return player->set_speed(now(), take<SpeedPercent>(line));
     if (word == "pause") return player->pause(now());
     if (word == "resume") return player->resume(now());
+    if (word == "stop") return player->stop(now());
     if (word == "wait") return wait(take<int>(line) * 1ms);
     player->poll(now());  // The screen is lazy.
     if (word == "smooth") return expect_smooth();

@@ -323,13 +323,14 @@ export class Viewing implements FeedListener {
     if (this.stopped) return;
     this.connectAt = -Infinity;
     this.stopAtPicture();
+    // First, so that the save is dated as a pause is.
+    this.mode = "stopped";
     this.savePlace();
     this.playhead.position = this.position;
     this.playhead.hold();
     if (halts) this.halt();
     this.jump = undefined;
     this.place.run = "starting";
-    this.mode = "stopped";
     this.lastSaveBy = this.environment.now() + LAST_SAVE_MS;
   }
 
