@@ -5,7 +5,7 @@ The real runs were on a machine with a load of 55 to 130, and the audit's at a s
 
 | Test | Now | Outcome |
 |---|---|---|
-| `frames.test.ts` aimed missed clicks again | It still does. A copy that clicks once passed a whole run, and nine more of the tests with offers | It hid [a bug](bugs/offers-move-play.md), now fixed |
+| `frames.test.ts` aimed missed clicks again | It clicks once, and passed three whole runs, and nine more of the tests with offers | It hid [a bug](bugs/offers-move-play.md), now fixed |
 | No launch changed process | `isolated.test.ts` launches three times in a Chromium that Playwright does not drive. The frame must have its own process, play, save, and resume at the exact frame | Passed ten runs of ten. The studio's launches still keep one process |
 | The planted bugs left the sanitized run | They are back | One call in the storm made a host, which draws its clock, and drew a seed in another argument. GCC and Clang evaluate those in opposite orders. Seven of eight seeds had other fingerprints under Clang, and now none has. All 19 are now caught at their recorded seeds in both builds, in 9 to 41 s each under the sanitizers. A seed that goes stale costs about 25 times as long there, so record the one that the test prints |
 | No token expired under a standby | The audit's `expired-standbys`. At least five victims must go on within 3 s, and the rest back off | Kept, in one run |

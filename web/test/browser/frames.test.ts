@@ -72,25 +72,11 @@ function boxOf(view: Frame, id: string): Promise<DOMRect> {
   );
 }
 
-/**
- * With the mouse of the outer page, whose frame lies at its corner. Offers that appear may move the
- * part after it is measured, so a click that misses is kept from the player and aimed again.
- */
+/** With the mouse of the outer page, whose frame lies at its corner. */
 async function click(view: Frame, id: string): Promise<void> {
-  const part = `player.shadowRoot.getElementById("${id}")`;
-  await until(view, `${part}.checkVisibility()`);
-  await view.evaluate(`window.hit = false;
-    addEventListener("click", function note(event) {
-      hit = event.composedPath().includes(${part});
-      if (hit) removeEventListener("click", note, true);
-      else event.stopPropagation();
-    }, true)`);
-  for (const deadline = Date.now() + PATIENCE_MS; !(await view.evaluate("hit"));) {
-    assert(Date.now() < deadline, `no click reached #${id}`);
-    const box = await boxOf(view, id);
-    await view.page().mouse.click(box.x + box.width / 2, box.y + box.height / 2);
-    await sleep(100);
-  }
+  await until(view, `player.shadowRoot.getElementById("${id}").checkVisibility()`);
+  const box = await boxOf(view, id);
+  await view.page().mouse.click(box.x + box.width / 2, box.y + box.height / 2);
 }
 
 /** Plays a little from there, and pauses with the place saved. */
