@@ -128,11 +128,11 @@ const Catch kCatches[] = {
     {"PlacesHideReservations", Bug::kNone, 3, Workload::kPlacesWithHiddenReservations},
     {"PlacesWriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 7, Workload::kPlaces},
     {"PlacesCopyTwoOfFive", Bug::kCopyTwoOfFive, 393, Workload::kPlaces},
-    {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 4460, Workload::kPlaces},
-    {"BelieveClockJumps", Bug::kBelieveClockJumps, 4, Workload::kPlacesUnderClockSteps},
-    {"InheritUncopied", Bug::kInheritUncopied, 10, Workload::kRecordsUnderRareFaults},
+    {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 6191, Workload::kPlaces},
+    {"BelieveClockJumps", Bug::kBelieveClockJumps, 7, Workload::kPlacesUnderClockSteps},
+    {"InheritUncopied", Bug::kInheritUncopied, 346, Workload::kRecordsUnderRareFaults},
     {"AwaitHungDisks", Bug::kAwaitHungDisks, 3, Workload::kRecordsUnderRareFaults},
-    {"TrustCutLogs", Bug::kTrustCutLogs, 12, Workload::kRecordsUnderRareFaults},
+    {"TrustCutLogs", Bug::kTrustCutLogs, 15, Workload::kRecordsUnderRareFaults},
 };
 
 INSTANTIATE_TEST_SUITE_P(Storm, PlantedBug, ::testing::ValuesIn(kCatches),
