@@ -12,4 +12,4 @@ An independent tester (a model) showed it. The edge froze 4 s after its overload
 **Test.** "an overload does not excuse an edge that is found to have failed" in `tests/scenarios/places.txt`, which both players run.
 
 **Among more than five edges,** the silent one is seldom among the successor's usual witnesses. The save then failed after 300 ms, before there was a verdict, and the excuse stood.
-The successor now [waits for the verdict](own-outage-still-sends-back.md). `Witnessing.HasNoVerdictUntilAnEdgeHasAnsweredSinceOrHasHadItsTime` has 30 edges.
+The successor now [waits for the verdict](own-outage-still-sends-back.md). `Witnessing.HasNoVerdictUntilAnEdgeHasAnsweredSinceOrHasHadItsTime` has 30 edges, and `AmongOtherEdges.AFailedSaveIsTriedAgainUntilThereIsAVerdict` shows the wait.

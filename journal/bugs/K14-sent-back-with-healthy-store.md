@@ -11,4 +11,4 @@ An independent tester (a model) showed it. The replicas were 50 ms away, and cou
 
 **Test.** `Failure.AnEdgeThatHasJustBeenCutOffDoesNotBlameTheStore`.
 
-**Several edges.** The first fix was for a lone edge alone, and trusted the witnesses of any other. Edges that were cut off together have none that knows better. `EdgesThatWereCutOffTogether.DoNotBlameADistantStore` shows that.
+**Several edges.** The first fix was for a lone edge alone, and trusted the witnesses of any other. Edges that were cut off together have none that knows better. `AmongOtherEdges.OneThatWasCutOffBlamesTheStoreOnlyIfASoundOneDoes` shows that. It was found by reading: a simulation of three such edges sent nobody back, with or without the fix.

@@ -125,25 +125,6 @@ TEST(TheVictimsOfAnEdge, GoBackInTimeThoughItWasSoundAMomentAgo) {
   }
 }
 
-// They hear each other, so none knows better, and the replicas cannot be dialled anew in 300 ms.
-TEST(EdgesThatWereCutOffTogether, DoNotBlameADistantStore) {
-  for (Duration length = 3s; length < 9s; length += 700ms) {
-    Class students({.edges = 3});
-    Cluster& cluster = students.cluster;
-    for (Node& replica : cluster.replicas) replica.host().set_distance(60ms);
-    students.simulation.run_until(kTrouble - 5s);
-    for (Node& edge : cluster.edges) {
-      for (const Node* other : cluster.nodes()) {
-        if (other->role() == NodeRole::kEdge) continue;
-        cluster.cut(edge.name(), other->name(), edge);
-        cluster.cut(other->name(), edge.name(), edge);
-      }
-      students.simulation.at(kTrouble - 5s + length, [&cluster, &edge] { cluster.repair(edge); });
-    }
-    EXPECT_EQ(students.rewinds(), 0) << length / 1ms;
-  }
-}
-
 // As in seed 1402572. A save might lie only on the dead disk, the empty one and one that is old.
 TEST(ReplicasThatReturnBesideAnEmptyAndADeadOne, AreNoQuorum) {
   Class students({.replicas = 5});
@@ -163,7 +144,7 @@ TEST(ReplicasThatReturnBesideAnEmptyAndADeadOne, AreNoQuorum) {
   EXPECT_THAT(students.simulation.broken_promises(0), ::testing::IsEmpty());
 }
 
-// To the other edges, and to each student, it is that student's own outage.
+// To the edges it is those students' own outage.
 TEST(KnownBug, TheViewersOfAnEdgeThatOnlyStudentsCannotReachGoOnUnsaved) {
   Class students({.edges = 3});
   students.lose_quorum();
@@ -171,7 +152,42 @@ TEST(KnownBug, TheViewersOfAnEdgeThatOnlyStudentsCannotReachGoOnUnsaved) {
   const std::uint64_t victims = edge.load();
   students.cluster.cut(edge.name(), students.simulation.machine_of(0).address(), edge);
   const std::uint64_t rewinds = students.rewinds();
+  students.expect_timely_recoveries();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rewinds, victims), "rewinds");
+}
+
+// The largest zone is lost, and the three replicas that are left take so long over each message.
+std::uint64_t rewinds_with_slow_replicas(ZoneFault fault, Duration each) {
+  Simulation simulation(kSeed, {.stream_servers = 3, .slots = 300, .replicas = 5, .zones = true});
+  Cluster& cluster = simulation.cluster();
+  TraceBuilder builder(kSeed);
+  builder.add_loners(300, 0s, 4s, 0);
+  simulation.add({builder.build(), 30s, 0s});
+  const auto take = [&](Duration time) {
+    for (Node& replica : cluster.replicas) replica.host().machine().set_core({to_seconds(time), 0});
+  };
+  simulation.at(7s, [&] { take(each); });
+  simulation.at(10s, [&] { cluster.strike_zone(kLargestZone, fault); });
+  simulation.at(14s, [&] { take(0s); });
+  simulation.run_until(20s);
+  const std::uint64_t unsaved = total(cluster, &EdgeStats::unsaved);
+  simulation.run_until(29s);
+  const check::Findings& findings = simulation.findings(0);
+  EXPECT_EQ(total(cluster, &EdgeStats::unsaved), unsaved);
+  EXPECT_EQ(findings.screens_playing, 300);
+  EXPECT_THAT(findings.examples, ::testing::IsEmpty());
+  EXPECT_EQ(simulation.verdict(0).violations[check::Promise::kOrder], findings.rewinds);
+  return findings.rewinds;
+}
+
+TEST(ALostZone, SendsNobodyBackWhileBusyReplicasAnswer) {
+  for (const ZoneFault fault : {ZoneFault::kKill, ZoneFault::kFreeze, ZoneFault::kIsolate})
+    EXPECT_EQ(rewinds_with_slow_replicas(fault, 10ms), 0) << name_of(fault);
+}
+
+TEST(KnownBug, ReplicasThatAreStarvedOfProcessorTimeAreNoQuorum) {
+  const std::uint64_t rewinds = rewinds_with_slow_replicas(ZoneFault::kKill, 100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rewinds, 0), "rewinds");
 }
 
 TEST(TheLastEdge, StartsNewcomersOnTime) {

@@ -41,7 +41,9 @@ std::vector<std::string> broken_after_a_successors_burst() {
   return broken;
 }
 
-constexpr const char* kTooSlow = "^rate at [0-9.]+ s: -[0-9.]+% from nominal at the socket";
+// It begins with the burst.
+constexpr const char* kTooSlow =
+    "^rate at 1[01]\\.[0-9]+ s: -[5-7]\\.[0-9]+% from nominal at the socket";
 
 TEST(Coincidences, ABurstFromASuccessorOverfillsNoWindowAtTheNextEdge) {
   EXPECT_THAT(broken_after_a_successors_burst(),
@@ -50,8 +52,9 @@ TEST(Coincidences, ABurstFromASuccessorOverfillsNoWindowAtTheNextEdge) {
 
 // The third edge's holds end a round trip late.
 TEST(KnownBug, TheWindowAfterABurstFromASuccessorIsTooSlow) {
-  EXPECT_THAT(broken_after_a_successors_burst(),
-              ::testing::Contains(::testing::ContainsRegex(kTooSlow)));
+  const std::vector<std::string> broken = broken_after_a_successors_burst();
+  EXPECT_THAT(broken, ::testing::Each(::testing::ContainsRegex(kTooSlow)));
+  EXPECT_THAT(broken, ::testing::Contains(::testing::ContainsRegex(kTooSlow)));
 }
 
 // Each wait comes on top of the last: for the first edge, for the second, and for the store.
@@ -124,8 +127,60 @@ TEST(KnownBug, AStartIsLateWhileTheFirstSixEdgesOfItsRouteAreFrozen) {
     if (std::ranges::count(named, edge.name()) != 0) cluster.freeze(edge);
   }
   simulation.run_until(9s);
-  const auto late = simulation.verdict(audience).violations[check::Promise::kStart];
+  const check::PromiseCounts broken = simulation.verdict(audience).violations;
+  const auto late = broken[check::Promise::kStart];
+  EXPECT_EQ(broken.total(), late);
+  EXPECT_EQ(simulation.findings(audience).screens_playing, 1);
+  EXPECT_LT(simulation.findings(audience).first_frame.max, promise::kRecovery);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
+}
+
+// As in seed 1408202. Small edges, so that many seeks go to another than the viewer's own.
+TEST(Coincidences, ASeekIsOnTimeThoughItsEdgeDiesWhileAnotherIsFrozen) {
+  for (std::uint32_t seed = 1; seed <= 12; ++seed) {
+    Simulation simulation(seed, {.edges = 4,
+                                 .edge = {.capacity = 20},
+                                 .latency = 1ms,
+                                 .jitter = 2ms,
+                                 .viewer_distance = 40ms,
+                                 .tls = true});
+    Cluster& cluster = simulation.cluster();
+    TraceBuilder builder(seed);
+    for (int viewer = 0; viewer < 30; ++viewer) {
+      const std::uint32_t student = builder.add_student();
+      builder.add(1s, student, Action::kPlay, viewer % 3, 0);
+      builder.add(6902ms - viewer * 3ms, student, Action::kSeek, viewer % 3, 1000 + viewer * 2900);
+    }
+    const std::size_t audience = simulation.add({builder.build(), 9s});
+    simulation.run_until(5715ms);
+    EdgeNode& own = cluster.busiest_edge();
+    EdgeNode& frozen = cluster.edges[seed % 4];
+    if (&own == &frozen) continue;
+    cluster.freeze(frozen);
+    simulation.at(6905ms, [&] { cluster.kill(own); });
+    simulation.run_until(10s);
+    EXPECT_THAT(simulation.broken_promises(audience), ::testing::IsEmpty()) << seed;
+  }
+}
+
+// The faults of seed 4401491.
+TEST(Coincidences, AStartIsOnTimeThoughAServerAndThenAnEdgeGoDeaf) {
+  for (int seed = 1; seed <= 12; ++seed) {
+    Simulation simulation(seed, {.edges = 2 + seed % 3,
+                                 .stream_servers = 2 + seed % 2,
+                                 .latency = 10ms,
+                                 .jitter = 10ms,
+                                 .viewer_distance = 40ms});
+    Cluster& cluster = simulation.cluster();
+    TraceBuilder builder(seed);
+    builder.add_loners(12, 2860ms, 2960ms, 0);
+    const std::size_t audience = simulation.add({builder.build(), 6s});
+    const auto deafen = [&](Node& node) { cluster.cut("*", node.name(), node); };
+    simulation.at(3s, [&] { deafen(cluster.stream_servers[0]); });
+    simulation.at(3252ms, [&] { deafen(cluster.edges[0]); });
+    simulation.run_until(7s);
+    EXPECT_THAT(simulation.broken_promises(audience), ::testing::IsEmpty()) << seed;
+  }
 }
 
 // Two edges go deaf, and the last replica of the shard dies while their viewers move. If another

@@ -53,6 +53,9 @@ std::uint64_t rewinds_in(const Squeeze& squeeze, Duration quorum_lost_after) {
   simulation.finish();
   const check::Findings& findings = simulation.findings(audience);
   EXPECT_FALSE(findings.outages.empty());
+  EXPECT_THAT(findings.examples,
+              ::testing::Each(::testing::Field(&check::Violation::promise,
+                                               ::testing::Ne(check::Promise::kResume))));
   EXPECT_EQ(simulation.verdict(audience).violations[check::Promise::kOrder], findings.rewinds);
   return findings.rewinds;
 }
@@ -74,13 +77,14 @@ INSTANTIATE_TEST_SUITE_P(
                       Squeeze{"LoneServerLink", NodeRole::kStream, Shortage::kLink, 1, 0.5}));
 
 TEST(ALoneEdge, ExplainsTheCollapseOfItsLinkToThoseWhoDialAnew) {
-  for (const Duration after : {-7s, 0s, 1s})
+  for (const Duration after : {-7s, 0s, 1s, 2s, 4s})
     EXPECT_EQ(rewinds_in({"", NodeRole::kEdge, Shortage::kLink, 1, 0.15}, after), 0);
 }
 
-// Its viewers give it up before its word can reach them.
+// Its viewers and the director give it up before its word can reach them.
 TEST(KnownBug, AnEdgeWhoseLinkCollapsesIsTakenForCutOff) {
   const auto rewinds = rewinds_in({"", NodeRole::kEdge, Shortage::kLink, 3, 0.15}, -7s);
+  EXPECT_LT(rewinds, 100U);  // So not all of its viewers.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rewinds, 0), "rewinds");
 }
 

@@ -35,7 +35,9 @@ std::string broken_when_queues_vanish(Duration begins, bool proxied) {
     simulation.at(begins, [&machine] { machine.set_distance(100ms); });
     simulation.at(ends, [&machine] { machine.set_distance(0s); });
   }
-  return broken_promises_of(simulation, chasers);
+  std::string broken = broken_promises_of(simulation, chasers);
+  for (const std::size_t chaser : chasers) expect_only(simulation, chaser, {"from nominal"}, 75s);
+  return broken;
 }
 
 TEST(Margins, ALongQueueThatVanishesOverfillsNoWindow) {

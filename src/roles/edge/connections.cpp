@@ -233,8 +233,9 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
       return Denial{.cause = Cause::kDraining};
     }
   }
+  // One who has spent their time on other edges has none left to be declined in.
   if (!viewer.place.held() && admission_.places_taken() >= directory_.crowded_from() &&
-      !play.pass.empty() &&
+      !play.pass.empty() && play.within > 2 * wire::kShortestAnswer &&
       viewer.conduct.decline_.declines(viewer.request->intent, viewer.request->origin)) {
     return Denial{RefusalReason::kEdgeFull};
   }

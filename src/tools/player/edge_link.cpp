@@ -25,7 +25,8 @@ void EdgeLink::on_frames(const wire::Frames& frames) {
   frames_due_ = heard_ + gap_;
 }
 
-void EdgeLink::on_control(Time now) {
+void EdgeLink::on_control(Time now, bool ends_run) {
+  if (ends_run) frames_due_ = now;
   gap_ = now < frames_due_ ? frames_due_ - now : timing::kEdgeBeat;
 }
 

@@ -21,7 +21,8 @@ class EdgeLink {
   // Silence counts from `now`.
   void hear(Time now) { heard_ = now; }
   void on_frames(const wire::Frames& frames);
-  void on_control(Time now);
+  // An admission `ends_run`: the frames that were due will not come.
+  void on_control(Time now, bool ends_run);
   // Before it is open, one message can wait.
   void send(Time now, const wire::PlayerMessage& message);
   void beat_if_due(Time now);

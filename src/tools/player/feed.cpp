@@ -106,14 +106,14 @@ void Feed::on_message(Time now, LinkId link, Encoding encoding, std::string_view
   const bool binary = encoding == Encoding::kBinary;
   EdgeLink& speaker = *find(link);
   speaker.hear(now);
+  const auto control = binary ? std::nullopt : wire::decode_edge_message(message);
   if (!binary) {
-    speaker.on_control(now);
+    speaker.on_control(now, control && is_any_of<wire::Admitted>(*control));
   } else if (wire::decode_frames(message, context_.frames)) {
     speaker.on_frames(context_.frames);
   } else {
     return is_present(link) ? lose_link(now, "malformed") : on_close(now, link);
   }
-  const auto control = binary ? std::nullopt : wire::decode_edge_message(message);
   if (control && awaits_proof(now, speaker, *control)) return speaker.unproven.push_back(*control);
   if (is_present(link)) watch_.on_heard();
   if (watch_.doubted() && is_present(link)) {

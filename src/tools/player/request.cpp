@@ -94,6 +94,12 @@ void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeCh
       now - answer_by_ > promise::kStart - timing::kAnswerBy) {
     refuse_at_ = now + context_.handshake_time() + timing::kHedge;
   }
+  // An edge that has failed since the request began must not use up a turn.
+  if (started()) {
+    std::ranges::stable_partition(edges_ | std::views::drop(next_edge_), [&](const Address& edge) {
+      return !chooser.suspects(now, edge);
+    });
+  }
   if (next_turn(present, kept) > now) return;
   // It has just failed, and the others may be back, or accept a new token, long before it is.
   const bool last_resort = started() && dialling() == nullptr && now < began_ + timing::kGiveUp &&

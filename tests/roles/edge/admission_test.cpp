@@ -367,7 +367,17 @@ TEST_F(KnownBug, APlayerThatSpeedsUpWithoutBookingIsLeftWithNoFrames) {
     client.send(faster);
   }
   world.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge->stats().fed_viewers, playing), "fed_viewers");
+  const std::size_t sped_up = edge->stats().fed_viewers;
+  // The old speed is the way out.
+  for (Client& client : clients) {
+    if (client.frames.empty()) continue;
+    wire::Play slower = seek(client, client.next());
+    slower.speed = kNormalSpeed;
+    client.send(slower);
+  }
+  world.run_for(3s);
+  EXPECT_EQ(edge->stats().fed_viewers, playing);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sped_up, playing), "sped_up");
 }
 
 TEST_F(AdmittingToASlide, AClassOnMovingVideoNeedsLessThanTheCoveredDelayForAKeyFrame) {

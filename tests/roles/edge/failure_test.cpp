@@ -272,6 +272,18 @@ TEST_F(Failure, WithNoQuorumStalledCompanionsGoBackTogether) {
   EXPECT_EQ(streams_served(), 1U);
 }
 
+// As the players of 0.4.0 come back when they were let go, and those of 0.5.0 after their own
+// outage.
+TEST_F(Failure, KnownBugAPlayerThatNamesNoEdgeIsTakenForAVictim) {
+  start();
+  store.quorum = false;
+  const Client& client = recover(5000, 42);
+  world.run_for(2s);
+  EXPECT_EQ(client.told<wire::Rewound>().size(), 1U);
+  EXPECT_EQ(client.frames.at(0).frame, 4900U) << "mended: this should now expect 5000";
+  EXPECT_TRUE(client.in_order());
+}
+
 TEST_F(Failure, AnEdgeThatHasJustBeenCutOffDoesNotBlameTheStore) {
   start();
   connect({.lecture = 7, .frame = 0, .feed = false});
@@ -285,6 +297,64 @@ TEST_F(Failure, AnEdgeThatHasJustBeenCutOffDoesNotBlameTheStore) {
   world.run_for(500ms);
   EXPECT_EQ(client.told<wire::Ticket>().size(), 1U);
   EXPECT_TRUE(client.told<wire::Rewound>().empty());
+}
+
+struct Witnessed : FakeDirectory {
+  std::optional<Address> spare_edge(std::uint64_t) const override { return "other"; }
+  bool outage_confirmed(Time) const override { return confirmed; }
+  std::optional<wire::EdgeHealth> health_of(Time, const Address&, Time) const override {
+    return verdict;
+  }
+
+  bool confirmed = false;
+  std::optional<wire::EdgeHealth> verdict;
+};
+
+class AmongOtherEdges : public Failure {
+ protected:
+  void SetUp() override {
+    add_server("stream", library, 100);
+    others.servers = directory.servers;
+    edge.emplace(edge_host, store, others, library, EdgeSettings{.sign = sign}, 1);
+    edge_host.listen_for_viewers(*edge);
+    edge_host.add_actor(*edge);
+    world.run_for(100ms);
+    store.quorum = false;
+    store.gives_up_after = promise::kLongestAnswer;
+  }
+  void TearDown() override { edge.reset(); }
+
+  Witnessed others;
+};
+
+TEST_F(AmongOtherEdges, OneThatWasCutOffBlamesTheStoreOnlyIfASoundOneDoes) {
+  connect({.lecture = 7, .frame = 0, .feed = false});
+  for (const bool confirmed : {false, true}) {
+    others.confirmed = confirmed;
+    world.cut("stream", "*");
+    world.run_for(3s);
+    world.heal("stream", "*");
+    world.run_for(300ms);
+    const Client& client = recover(5000, 42);
+    world.run_for(500ms);
+    EXPECT_EQ(client.told<wire::Ticket>().size(), confirmed ? 0U : 1U);
+    EXPECT_EQ(client.told<wire::Rewound>().size(), confirmed ? 1U : 0U);
+  }
+}
+
+TEST_F(AmongOtherEdges, AFailedSaveIsTriedAgainUntilThereIsAVerdict) {
+  wire::Play play{.lecture = 7, .frame = 5000, .reason = wire::PlayReason::kRecover, .viewing = 5};
+  play.save = wire::Save{1, 5000};
+  play.acknowledged = 4900;
+  play.silent = "other";
+  others.confirmed = true;
+  const Client& client = connect(play);
+  world.run_for(700ms);
+  EXPECT_TRUE(client.told<wire::Unsaved>().empty() && client.frames.empty());
+  others.verdict = wire::EdgeHealth::kFailed;
+  world.run_for(400ms);
+  EXPECT_EQ(client.told<wire::Unsaved>().at(0).silent, wire::EdgeHealth::kFailed);
+  EXPECT_EQ(client.told<wire::Rewound>().at(0).frame, 4900U);
 }
 
 // The window that began with frame 4750 is full after twelve more frames, whichever they are.

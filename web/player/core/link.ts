@@ -87,6 +87,8 @@ export class Link {
     if (last.type === "frames") {
       this.framesDue = now + Math.min(last.payloads.length * last.period, EDGE_BEAT_MS);
     }
+    // The frames that were due will not come.
+    if (last.type === "admitted") this.framesDue = now;
     this.gap = now < this.framesDue ? this.framesDue - now : EDGE_BEAT_MS;
   }
 }

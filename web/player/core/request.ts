@@ -108,6 +108,8 @@ export class Request {
     const promiseLost = now - this.answerBy > START_MS - ANSWER_BY_MS;
     if (this.edgeFull && this.refuseAt === this.answerBy && promiseLost)
       this.refuseAt = now + routes.handshake + HEDGE_MS;
+    // An edge that has failed since the request began must not use up a turn.
+    if (started) this.edges.sort((a, b) => +routes.suspects(a) - +routes.suspects(b));
     const [edge] = this.edges;
     if (edge === undefined) return;
     const dialled = present?.edge !== edge;
