@@ -9,7 +9,7 @@ Known from the manual. A student who had left a course could keep one connection
 
 **Fix.** A day's grace keeps that. It is counted on the monotonic clock from the connection's start, so a wall clock that jumps closes nobody's.
 
-**Test.** `LastCalls.AConnectionEndsADayAfterItsTokenExpired` tests the count. No test of the suite waits a day for the closing itself.
+**Test.** `LastCalls.AConnectionEndsADayAfterItsTokenExpired` tests the count. The closing itself was tried once on a real edge, in a build whose grace was 2 s.
 
 ## The other caveats
 

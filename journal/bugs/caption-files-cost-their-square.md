@@ -3,7 +3,7 @@
 **State:** fixed
 **Cost:** none
 
-Found by trying 42 files of up to 4 MiB, each of one repeated construct, in a studio's confined process with 2 GiB.
+Found by trying 41 files of up to 4 MiB, each of one repeated construct, in a studio's confined process with 2 GiB.
 
 | File | It | Cause | Fix |
 |---|---|---|---|
