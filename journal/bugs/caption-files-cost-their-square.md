@@ -15,3 +15,4 @@ Of the rest, one line of ASS of 4 MiB runs out of time inside FFmpeg, and is ref
 The fuzzers, whose inputs have 2 KiB, found nothing in the studio's routes, tus metadata, chapters, Matroska's elements, MP4's text samples or any caption format.
 
 **Tests.** `CaptionsTest.ALongRunOfReturnsIsReadInOnePass` and `ALongValueCostsNoMoreForEachElementThatInheritsIt`.
+`test_each_limit_holds_at_its_bound_and_refuses_past_it`, in `tests/library/test_studio.py`, tries a real studio's other limits, and found no fault.

@@ -465,6 +465,48 @@ class InAFolder(unittest.TestCase):
         shown = wait_until("the new end", lambda: (got := self.watch(self.student, lecture, "/captions")).status == 200 and b"late" not in got.body and got.body)
         self.assertIn(b"kept", shown)
 
+    def test_each_limit_holds_at_its_bound_and_refuses_past_it(self):
+        self.video = self.record("-f lavfi -i color=s=64x36 -t 24 -pix_fmt yuv420p -f mp4")
+        lecture = self.lecture()
+        self.studio.kill()
+        self.studio = self.start_studio("a", ["prlimit", "--cpu=120", "--"], memory_mib=1024, largest_upload_mib=1)
+        path = f"/v1/studio/lectures/{lecture}?course={self.course}"
+        captions = path.replace("?", "/captions?") + "&language="
+        cue = "WEBVTT\n\n00:01.000 --> 00:02.000\n"
+        languages = (f"en-{region}" for region in range(100, 200))
+
+        def tracks(count):
+            while len(self.ask("GET", path).json["caption_tracks"]) < count - 1:
+                self.assertEqual(self.ask("PUT", captions + next(languages), CUES).status, 200)
+            return self.ask("PUT", captions + next(languages), CUES)
+
+        def head(size):
+            return self.ask("GET", path, headers={"Padding": "a" * size})
+
+        limits = {
+            "title": (300, 400, lambda n: self.edit(lecture, {"title": "a" * n})),
+            "chapter's title": (300, 400, lambda n: self.edit(lecture, {"chapters": [{"frame": 0, "title": "a" * n}]})),
+            "chapters": (500, 400, lambda n: self.edit(lecture, {"chapters": [{"frame": at, "title": "a" * 300} for at in range(n)]})),
+            "last chapter": (599, 400, lambda n: self.edit(lecture, {"chapters": [{"frame": n, "title": ""}]})),
+            "edit": (2**20, 413, lambda n: self.edit(lecture, '{"title": "b"}'.ljust(n))),
+            "upload's title": (300, 400, lambda n: self.create(1, title="a" * n)),
+            "upload": (2**20, 413, self.create),
+            "caption file": (4 * 2**20, 413, lambda n: self.ask("PUT", captions + "en", (cue + "a\n\nNOTE ").ljust(n, "a"))),
+            "text at once": (16 * 2**10, 400, lambda n: self.ask("PUT", captions + "en", cue + "a" * n)),
+            "tracks": (64, 400, tracks),
+        }
+        for name, (bound, refusal, attempt) in limits.items():
+            with self.subTest(name):
+                self.assertIn(attempt(bound).status, (200, 201))
+                self.assertEqual(attempt(bound + 1).status, refusal)
+        for nested in ("[" * 2**20, "[" * 2**19 + "]" * 2**19, '{"title":' + "[" * 500_000 + "]" * 500_000 + "}",
+                       '{"chapters":[{"frame":0,"title":' + "[" * 500_000 + "]" * 500_000 + "}]}",
+                       '{"release":' + '{"a":' * 170_000 + "0" + "}" * 170_001, '{"release":"' + "1" * 1_000_000 + '"}'):
+            self.assertEqual(self.edit(lecture, nested).status, 400)
+        self.assertEqual((head(15_000).status, head(2**14).status), (200, 431))
+        peak = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.studio.pid}/status").read_text())
+        self.assertLess(int(peak[1]), 500_000, "KiB")
+
     def test_a_lectures_captions_have_a_limit(self):
         captions = f"/v1/studio/lectures/{self.lecture()}/captions?course={self.course}&language="
         cues = "WEBVTT\n" + "".join(f"\n00:00.{ms:03} --> 00:00.{ms + 1:03}\n{'word ' * 800}\n" for ms in range(999))
