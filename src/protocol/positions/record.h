@@ -84,6 +84,9 @@ struct PlaceUpdate {
   bool operator==(const PlaceUpdate&) const = default;
 };
 
+// An erasure is dated so much late, to stop a device whose edge's clock is a little ahead.
+inline constexpr Duration kErasureMargin = 1s;
+
 inline PositionRecord reservation(const Revision& revision) { return {.reserved = revision}; }
 // Outranks every list of an earlier generation.
 inline PositionRecord erasure_at(WallTime generation) {

@@ -282,6 +282,16 @@ bool PositionWriter::follows_erasure(Time now, const PositionRecord& record) con
   return store_.clock(now, key_) > record.erased + (now - opened_ + *in_hand_.pressed_ago) / 1us;
 }
 
+// The save was written before it came. An erasure is dated a margin late, and one that is still
+// ahead says nothing of the order.
+bool PositionWriter::precedes_erasure(Time now, const PositionRecord& record) const {
+  if (in_hand_.epoch >= record.erased || !in_hand_.pressed_ago) return false;
+  const WallTime clock = store_.clock(now, key_);
+  return before(clock, now - in_hand_came_ + *in_hand_.pressed_ago) <
+             before(record.erased, kErasureMargin) &&
+         record.erased <= clock;
+}
+
 // It took up a ticket that was given after that save, or the
 // shard may have gone back in time to before the viewing became first.
 bool PositionWriter::follows(Time now, const Place& place) const {
@@ -315,7 +325,7 @@ void PositionWriter::answer(Time now) {
                                    epoch(std::max(first_since_, record.revision.generation)),
                                    std::move(others)});
   }
-  if (!in_hand_.claim) {
+  if (!in_hand_.claim || (!kept && precedes_erasure(now, record))) {
     // A pause may only seem the later one, as its save has been held up on the way.
     if (kept ? !is_recent(now) && paused_after(now, stored.front(), in_hand_came_)
              : follows_erasure(now, record))

@@ -72,6 +72,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   bool is_recent(Time now) const { return now < in_hand_after_ + promise::kRecovery; }
   // Whether the student is known to have pressed play since the record's erasure.
   bool follows_erasure(Time now, const PositionRecord& record) const;
+  // Whether the latest press is known to have come before it.
+  bool precedes_erasure(Time now, const PositionRecord& record) const;
   // Whether the viewing is known to have played after that place was saved.
   bool follows(Time now, const Place& place) const;
   // The same for a pause that has lost its claim, supposing that its save was written at `written`.

@@ -12,9 +12,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// A device that began just before must be stopped too, though its edge's clock is a little ahead.
-constexpr Duration kClockMargin = 1s;
-
 Json date_of(Day day) {
   if (day == 0) return nullptr;
   return fmt::format("{:%F}", fmt::gmtime(std::chrono::seconds(std::chrono::days(day)).count()));
@@ -136,7 +133,7 @@ Session::Command erase_student(Session& session, Student student, Ledger& ledger
     for (const StudentId& id : ids_of(student)) {
       ledger.add({{erasure_key(id).student, time}}, student.naming, session.layout().store);
       append_entry(entries, encode_key(erasure_key(id)),
-                   encode_value(erasure_at(latest + kClockMargin / 1us)));
+                   encode_value(erasure_at(latest + kErasureMargin / 1us)));
     }
     co_await write_entries(session, entries);
     written = true;

@@ -707,6 +707,26 @@ TEST_F(Saving, AClaimFromBeforeAnErasureSavesNothing) {
   EXPECT_THAT(places(), ElementsAre());
 }
 
+TEST_F(Saving, APressThatWasMadeOfflineBeforeAnErasureGetsNoTicket) {
+  world.run_for(4s);
+  erase();
+  world.run_for(8s);
+  Client& client = start_in_an_outage(900);
+  send(client, {.position = 1200, .claim = true, .pressed_ago = 20s});
+  EXPECT_THAT(client.told<wire::Ticket>(), ElementsAre());
+  EXPECT_EQ(client.told<wire::Unsaved>().back().reason, wire::UnsavedReason::kSuperseded);
+  EXPECT_FALSE(client.told<wire::Unsaved>().back().kept);
+  send(client, {.position = 1225, .claim = true, .pressed_ago = 100ms});
+  EXPECT_THAT(places(), ElementsAre(1225));
+}
+
+TEST_F(Saving, AnErasureByAClockThatIsAheadHoldsUpNoPress) {
+  merge_into(store.records[kAna], erasure_at(store.clock(world.now(), kAna) + 1h / 1us));
+  Client& client = start_in_an_outage(900);
+  send(client, {.position = 950, .claim = true, .pressed_ago = 2s});
+  EXPECT_EQ(client.told<wire::Ticket>().size(), 1U);
+}
+
 TEST_F(Saving, APauseWithinAnOutageIsSavedIfPlayWasPressedAfterTheErasure) {
   erase();
   world.run_for(60s);

@@ -22,8 +22,10 @@ export interface SaverOptions {
   onPlaces?: (places: KeptPlace[], ownIsFirst: boolean) => void;
 }
 
-function asDuration(time: number): number | undefined {
-  return time <= LONGEST_DURATION_MS ? Math.round(time) : undefined;
+/** By both clocks, as the steady one may stand still while the device sleeps. */
+interface Moment {
+  at: number;
+  wallTime: number;
 }
 
 /** Keeps the latest position until the store has acknowledged it. */
@@ -52,9 +54,9 @@ export class Saver {
   /** The last sequence sent before the latest press. */
   private pressedAfter = 0;
   /** Present until a save from after that press is answered. */
-  private pressedAt?: number;
+  private pressedAt?: Moment;
   /** From the first save of a pause, until a seek in it once the sitting has been stored. */
-  private paused?: { at: number; wallTime: number };
+  private paused?: Moment;
   private stamp = 0;
   /** The latest position was wanted in the present pause. */
   private resting = false;
@@ -99,7 +101,7 @@ export class Saver {
   press(): void {
     this.superseded = this.erased = this.resting = false;
     this.pressedAfter = this.options.device.lastSequence;
-    this.pressedAt = this.environment.now();
+    this.pressedAt = this.moment;
     this.paused = undefined;
   }
 
@@ -127,8 +129,7 @@ export class Saver {
     if (this.erased || this.restsAt(position)) return;
     const moved = this.resting && position !== (this.unsettled ?? this.acknowledged);
     if (moved && this.pressedAt === undefined) this.paused = undefined;
-    if (!this.resting && !this.options.playing())
-      this.paused ??= { at: this.environment.now(), wallTime: this.wallTime };
+    if (!this.resting && !this.options.playing()) this.paused ??= this.moment;
     this.resting = !this.options.playing();
     this.unsettled = position;
     this.wantedAt = this.sendAt = this.environment.now();
@@ -157,12 +158,11 @@ export class Saver {
     this.onTheirWay.set(position, sequence);
     const { client, device } = this.options;
     const save = { sequence, position, interrupted, epoch, claim: this.claims, client };
-    const { at = -Infinity, wallTime = -Infinity } = this.paused ?? {};
     return {
       ...save,
       from: device.from,
-      pressed_ms: asDuration(now - (this.pressedAt ?? -Infinity)),
-      paused_ms: asDuration(Math.max(now - at, this.wallTime - wallTime)),
+      pressed_ms: this.since(this.pressedAt),
+      paused_ms: this.since(this.paused),
       stamp: this.stamp,
     };
   }
@@ -189,8 +189,15 @@ export class Saver {
       : this.environment.now();
   }
 
-  private get wallTime(): number {
-    return this.environment.wallTime?.() ?? 0;
+  private get moment(): Moment {
+    return { at: this.environment.now(), wallTime: this.environment.wallTime?.() ?? 0 };
+  }
+
+  private since(then?: Moment): number | undefined {
+    if (!then) return undefined;
+    const { at, wallTime } = this.moment;
+    const time = Math.max(at - then.at, wallTime - then.wallTime);
+    return time <= LONGEST_DURATION_MS ? Math.round(time) : undefined;
   }
 
   private get claims(): boolean {
