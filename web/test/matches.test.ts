@@ -26,4 +26,5 @@ test("it finds any part of a word", () => {
 
 test("the characters of a word without spaces must be in a row", () => {
   assert.deepEqual(found("数学", "今天讲数学", "同学们好", "数据", "学数"), ["今天讲数学"]);
+  assert.deepEqual(found("数学", "讲数\n学", "讲数", "学的历史"), ["讲数\n学", "讲数"]);
 });

@@ -89,8 +89,8 @@ std::string Stretches::encode(std::size_t number, Terms& terms) const {
 
 std::string index_terms(std::string_view stretch) {
   std::string all;
-  for (const Line& line : lines_of(stretch)) all += shortened(line.terms);
-  return all;
+  for (const Line& line : lines_of(stretch)) all += line.terms;
+  return index_form(all);
 }
 
 std::map<Frame, std::string> passages_with(std::span<const Sought> words,
@@ -98,10 +98,15 @@ std::map<Frame, std::string> passages_with(std::span<const Sought> words,
   const std::vector<Line> lines = lines_of(stretch);
   std::vector<LineSet> places;  // Of each word.
   LineSet with_any = 0;
+  LineSet run_into = 0;  // By a word from the line before.
   for (const Sought& word : words) {
     LineSet& its = places.emplace_back();
     for (std::size_t at = 0; at < lines.size(); ++at) {
       if (word.is_in(lines[at].terms)) its |= run_of(at, at + 1);
+      if (at + 1 < lines.size() && word.is_across(lines[at].terms, lines[at + 1].terms)) {
+        its |= run_of(at, at + 1);
+        run_into |= run_of(at + 1, at + 2);
+      }
     }
     if (its == 0) return {};
     with_any |= its;
@@ -115,7 +120,9 @@ std::map<Frame, std::string> passages_with(std::span<const Sought> words,
     std::size_t end = first + 1;
     while (end < furthest && !has_all(run_of(first, end))) ++end;
     if (has_all(run_of(first, end)) && !has_all(run_of(first + 1, end)))
-      found.emplace(lines[first].frame, text_of(lines, run_of(first, end) & with_any));
+      found.emplace(lines[first].frame,
+                    text_of(lines, (run_of(first, end) & with_any) |
+                                       (run_of(first + 1, end + 1) & run_into)));
   }
   return found;
 }

@@ -17,10 +17,10 @@ namespace {
 
 constexpr std::size_t kMostKnown = 200'000;
 constexpr std::size_t kLongestKnownBytes = 64;
-// Before each character of a script without spaces. The index takes it for a word's end.
-constexpr char kUnspacedMark = '-';
+// No script before it in Unicode is written without spaces.
+constexpr unsigned char kFirstByteOfThai = 0xE0;
 
-bool is_unspaced(UChar32 letter) {
+bool stands_alone(UChar32 letter) {
   const auto breaks = u_getIntPropertyValue(letter, UCHAR_LINE_BREAK);
   return breaks == U_LB_IDEOGRAPHIC || breaks == U_LB_CONDITIONAL_JAPANESE_STARTER ||
          breaks == U_LB_COMPLEX_CONTEXT;
@@ -30,18 +30,18 @@ bool is_unspaced(UChar32 letter) {
 std::string terms_in(std::string_view word) {
   const auto form = icu::UnicodeString::fromUTF8(media::search_form(word));
   icu::UnicodeString terms;
-  enum class Kind : std::uint8_t { kNone, kSpaced, kUnspaced } last = Kind::kNone;
+  bool begun = false;
+  const auto end_term = [&] {
+    if (std::exchange(begun, false)) terms.append(u' ');
+  };
   for (int at = 0; at < form.length(); at = form.moveIndex32(at, 1)) {
     const UChar32 letter = form.char32At(at);
-    Kind kind = Kind::kNone;
-    if ((U_GET_GC_MASK(letter) & (U_GC_L_MASK | U_GC_N_MASK | U_GC_M_MASK)) != 0)
-      kind = is_unspaced(letter) ? Kind::kUnspaced : Kind::kSpaced;
-    if (last != Kind::kNone && kind != last) terms.append(u' ');
-    if (kind == Kind::kUnspaced) terms.append(UChar32{kUnspacedMark});
-    if (kind != Kind::kNone) terms.append(letter);
-    last = kind;
+    const bool of_a_word = (U_GET_GC_MASK(letter) & (U_GC_L_MASK | U_GC_N_MASK | U_GC_M_MASK)) != 0;
+    if (!of_a_word || stands_alone(letter)) end_term();
+    if (of_a_word) terms.append(letter);
+    begun = of_a_word;
+    if (stands_alone(letter)) end_term();
   }
-  if (last != Kind::kNone) terms.append(u' ');
   std::string text;
   return terms.toUTF8String(text);
 }
@@ -55,6 +55,34 @@ std::string terms_and_parts_in(const std::string& word) {
 bool begins_letter(char byte) { return (static_cast<unsigned char>(byte) & 0xC0) != 0x80; }
 
 std::size_t letters_in(std::string_view term) { return std::ranges::count_if(term, begins_letter); }
+
+bool stands_alone(std::string_view term) {
+  return !term.empty() && static_cast<unsigned char>(term[0]) >= kFirstByteOfThai &&
+         stands_alone(icu::UnicodeString::fromUTF8(term).char32At(0));
+}
+
+std::string shortened(std::string_view terms) {
+  std::string kept;
+  for (std::size_t letters = 0; const char byte : terms) {
+    if (begins_letter(byte)) letters = byte == ' ' ? 0 : letters + 1;
+    if (letters <= kLongestTerm) kept += byte;
+  }
+  return kept;
+}
+
+// Each two neighbours that stand alone, as one term. Single characters are too common to go by.
+std::set<std::string> pairs_in(std::string_view terms) {
+  std::set<std::string> pairs;
+  for (std::string last; !terms.empty();) {
+    const std::string_view term = terms.substr(0, terms.find(' '));
+    terms.remove_prefix(std::min(term.size() + 1, terms.size()));
+    if (term.empty()) continue;
+    const bool alone = stands_alone(term);
+    if (alone && !last.empty()) pairs.insert(last.append(term));
+    last = alone ? term : "";
+  }
+  return pairs;
+}
 
 }  // namespace
 
@@ -75,40 +103,52 @@ std::string Terms::of(std::string_view text) {
   return terms;
 }
 
-std::string shortened(std::string_view terms) {
-  std::string kept;
-  for (std::size_t letters = 0; const char byte : terms) {
-    if (begins_letter(byte)) letters = byte == ' ' || byte == kUnspacedMark ? 0 : letters + 1;
-    if (letters <= kLongestTerm) kept += byte;
-  }
-  return kept;
+std::string index_form(std::string_view terms) {
+  return shortened(terms) + boost::join(pairs_in(terms), " ");
 }
 
-Sought::Sought(const std::string& term) {
-  const bool unspaced = term.starts_with(kUnspacedMark);
-  const bool prefix = !unspaced && letters_in(term) >= kShortestPrefix;
-  among_terms_ = unspaced ? term : ' ' + term + (prefix ? "" : " ");
-  std::istringstream parts(shortened(term));
-  for (std::string part; std::getline(parts, part, kUnspacedMark);) {
-    if (!part.empty())
-      pattern_ += '"' + part + (prefix && letters_in(part) < kLongestTerm ? "\"* " : "\" ");
-  }
-}
+Sought::Sought(const std::string& terms)
+    : prefix_(!stands_alone(terms) && letters_in(terms) >= kShortestPrefix),
+      spaced_(' ' + terms + (prefix_ ? "" : " ")) {}
 
 std::vector<Sought> Sought::in(std::string_view query) {
-  std::vector<Sought> all;
-  std::set<std::string> seen;
-  std::istringstream words(terms_in(query));
-  for (std::string term; words >> term;) {
-    if (seen.insert(term).second) all.push_back(Sought(term));
+  std::set<std::string> different;
+  std::istringstream words(media::search_form(query));
+  for (std::string word; words >> word;) {
+    std::vector<std::string> parts;
+    std::istringstream terms(terms_in(word));
+    for (std::string term; terms >> term;) {
+      if (!parts.empty() && stands_alone(parts.back()) && stands_alone(term)) {
+        parts.back() += ' ' + term;
+      } else {
+        parts.push_back(term);
+      }
+    }
+    different.insert(parts.begin(), parts.end());
   }
-  std::ranges::sort(all, std::greater(),
-                    [](const Sought& word) { return word.among_terms_.size(); });
+  std::vector<Sought> all;
+  all.reserve(different.size());
+  for (const std::string& terms : different) all.push_back(Sought(terms));
+  std::ranges::sort(all, std::greater(), [](const Sought& word) { return word.spaced_.size(); });
   return all;
 }
 
 bool Sought::is_in(std::string_view terms) const {
-  return ::memmem(terms.data(), terms.size(), among_terms_.data(), among_terms_.size()) != nullptr;
+  return ::memmem(terms.data(), terms.size(), spaced_.data(), spaced_.size()) != nullptr;
+}
+
+bool Sought::is_across(std::string_view terms, std::string_view next) const {
+  if (!stands_alone(std::string_view(spaced_).substr(1))) return false;
+  const std::size_t reach = spaced_.size() - 1;
+  return is_in(std::string(terms.substr(terms.size() - std::min(reach, terms.size())))
+                   .append(next.substr(1, reach - 1)));
+}
+
+std::string Sought::pattern() const {
+  if (const auto pairs = pairs_in(spaced_); !pairs.empty())
+    return '"' + boost::join(pairs, "\" \"") + "\" ";
+  const std::string term = boost::trim_copy_if(shortened(spaced_), boost::is_any_of(" "));
+  return '"' + term + (prefix_ && letters_in(term) < kLongestTerm ? "\"* " : "\" ");
 }
 
 }  // namespace convoy::search

@@ -12,8 +12,8 @@ inline constexpr std::size_t kShortestPrefix = 4;
 // The index cannot tell apart words that differ only after so many letters.
 inline constexpr std::size_t kLongestTerm = 12;
 
-// Turns text into terms: its words in their `media::search_form`. A run of a script that is
-// written without spaces is one term, of which any part can be sought. For one thread.
+// Turns text into terms: its words in their `media::search_form`. In a script that
+// is written without spaces, each character is a term. For one thread.
 class Terms {
  public:
   // One space stands before and after each. A word with apostrophes also gives its parts.
@@ -25,23 +25,25 @@ class Terms {
 };
 
 // What the index holds of these terms.
-std::string shortened(std::string_view terms);
+std::string index_form(std::string_view terms);
 
-// One word of a query.
+// One word of a query. In a script without spaces, it is a row of terms.
 class Sought {
  public:
   // Its different words, the longest first.
   static std::vector<Sought> in(std::string_view query);
 
   bool is_in(std::string_view terms) const;
+  // Whether it begins in one cue's terms, and ends in the next one's.
+  bool is_across(std::string_view terms, std::string_view next) const;
   // In the query language of SQLite's FTS5. It may match more than is_in() does.
-  const std::string& pattern() const { return pattern_; }
+  std::string pattern() const;
 
  private:
-  explicit Sought(const std::string& term);
+  explicit Sought(const std::string& terms);
 
-  std::string among_terms_;
-  std::string pattern_;
+  bool prefix_;
+  std::string spaced_;  // As it stands among terms.
 };
 
 }  // namespace convoy::search

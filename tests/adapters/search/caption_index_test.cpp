@@ -120,12 +120,26 @@ TEST_F(CaptionIndexTest, FollowsARecordingOfAnotherLength) {
 
 TEST_F(CaptionIndexTest, TheCharactersOfAWordWithoutSpacesMustBeInARow) {
   const Lectures all{
-      lecture(1, {"人数不多", "我们学习", "人数。学生", "学数", "现在讲DNA数学",
+      lecture(1, {"人数不多", "我们学习", "人数和学生", "学数", "现在讲DNA数学",
                   "ถ้ามีคำถามสามารถยกมือ การบ้าน", "นี่คือสมการแรก", "一二三四五六七八九十百千万亿兆"})};
   for (const auto& [words, second] : std::map<std::string, Frame>{
            {"数学", 4}, {"dna数学", 4}, {"数学 现在", 4}, {"习", 1}, {"สมการ", 6}, {"亿兆", 7}}) {
     EXPECT_THAT(seconds(words, all), ElementsAre(second)) << words;
   }
+}
+
+TEST_F(CaptionIndexTest, SuchAWordMayBeDividedByALineOrACue) {
+  const Lectures all{lecture(1, {"矩阵的特\n征值", "现在 讲 数", "学的历史"})};
+  EXPECT_THAT(seconds("特征值", all), ElementsAre(0));
+  EXPECT_THAT(seconds("现在讲", all), ElementsAre(1));
+  EXPECT_THAT(seconds("数学", all), ElementsAre(1));
+  EXPECT_EQ(search("数学", all).lectures.at(0).moments.at(0).text, "现在 讲 数 学的历史");
+}
+
+// Or else a search would read every stretch that has its characters.
+TEST(Sought, AsksTheIndexForEachPairOfCharactersOnce) {
+  EXPECT_EQ(Sought::in("的的的的学").at(0).pattern(), R"("的学" "的的" )");
+  EXPECT_THAT(index_form(Terms().of("的学 a 的")), ::testing::EndsWith(" 的 的学"));
 }
 
 TEST_F(CaptionIndexTest, CountsCaptionsThatCannotBeReadAndSearchesTheRest) {

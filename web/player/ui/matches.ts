@@ -14,8 +14,10 @@ const PLAIN_LETTERS: Record<string, string> = {
   ς: "σ",
 };
 const LEFT_OUT = /[\u0300-\u036f]|(?=\p{Mn})[\u0590-\u065f]|\u0670|[\u0640\p{Cf}'’]/gu;
-const UNSPACED =
-  /[\p{sc=Han}\p{sc=Hira}\p{sc=Kana}ー\p{sc=Thai}\p{sc=Laoo}\p{sc=Khmr}\p{sc=Mymr}]+/gu;
+const UNSPACED_LETTER =
+  /[\p{sc=Han}\p{sc=Hira}\p{sc=Kana}ー\p{sc=Thai}\p{sc=Laoo}\p{sc=Khmr}\p{sc=Mymr}]/u.source;
+const UNSPACED = new RegExp(`${UNSPACED_LETTER}+`, "gu");
+const GAP = new RegExp(`(?<=${UNSPACED_LETTER}) (?=${UNSPACED_LETTER})`, "gu");
 
 /** Its words, without case and accents. A run in a script with no spaces is one. */
 function termsIn(text: string): string[] {
@@ -29,6 +31,11 @@ function termsIn(text: string): string[] {
   return folded.replace(UNSPACED, " $& ").match(/[\p{L}\p{N}\p{M}]+/gu) ?? [];
 }
 
+/** A word without spaces may have been broken anywhere. */
+function spokenIn(text: string): string {
+  return termsIn(text).join(" ").replace(GAP, "");
+}
+
 /** The words that a student looks for. */
 export class Matches {
   private readonly words: string[];
@@ -40,7 +47,7 @@ export class Matches {
   /** The lines that have any of the words, in each passage that has them all. */
   among<Line extends { text: string }>(lines: Line[]): Line[] {
     if (this.words.length === 0) return lines;
-    const spoken = lines.map(({ text }) => this.foundIn(text));
+    const spoken = lines.map(({ text }, at) => this.foundIn(text, lines[at + 1]?.text));
     const hasAll = (first: number, end: number): boolean =>
       new Set(spoken.slice(first, end).flat()).size === this.words.length;
     let shownUntil = 0;
@@ -62,8 +69,10 @@ export class Matches {
     });
   }
 
-  private foundIn(text: string): string[] {
-    const folded = termsIn(text).join(" ");
-    return this.words.filter((word) => folded.includes(word));
+  /** Those that begin in the text. One without spaces may end in the `next`. */
+  private foundIn(text: string, next = ""): string[] {
+    const own = spokenIn(text);
+    const both = `${own} ${spokenIn(next)}`.replace(GAP, "");
+    return this.words.filter((word) => both.slice(0, own.length + word.length - 1).includes(word));
   }
 }
