@@ -33,6 +33,17 @@ check() {
     mount --bind -o ro $shared $shared
     sh packaging/postinst configure 0.5.0
   done
+
+  # A ledger that cannot be moved stays. On NFS, root may not even read the folder.
+  rm /etc/convoy/erasures.ledger
+  echo kept >/etc/convoy/erasures.ledger
+  umount /var/backups/convoy
+  rm /var/backups/convoy/erasures.ledger
+  chown 105 /var/backups/convoy
+  setpriv --bounding-set=-dac_override,-dac_read_search sh packaging/postinst configure 0.5.0
+  mount --bind -o ro /var/backups/convoy /var/backups/convoy
+  sh packaging/postinst configure 0.5.0
+  [[ $(cat /etc/convoy/erasures.ledger) == kept ]]
 }
 
 export -f check
