@@ -149,6 +149,19 @@ TEST(KnownBug, AnAudienceInThreeRenditionsPassesTheBoundOfStudy) {
   EXPECT_EQ(report.whole_run[kRefusals], 0);
 }
 
+TEST(KnownBug, AYoungAudienceInZonesPassesTheBoundOfBrief) {
+  const Trace trace = make_workload({.name = "steady-brief", .scale = 0.09, .seed = 8});
+  const auto times_root = [&](Duration from) {
+    const Report report =
+        simulate(trace, {.from = from, .to = from + 240s, .edges = 6, .zones = {.count = 3}});
+    return fraction(report.cluster) * std::sqrt(report.cluster.totals[kPlayingSeconds] / 240);
+  };
+  const double young = times_root(240s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(young, 17), "young");
+  EXPECT_LT(young, 18);
+  EXPECT_LT(times_root(900s), 15.5);
+}
+
 // Each zone is an audience of its own, and keeps the bound as one.
 TEST(KnownBug, ListedZonesPassTheBoundsOfOneAudience) {
   struct Case {

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
+import { SAVE_INTERVAL_MS } from "../../player/core/timing.js";
 import { Cluster } from "./cluster.js";
 import { allowDownloads } from "./study.js";
 import { launchChromium, until, Viewer } from "./viewer.js";
@@ -241,4 +242,19 @@ test("it needs nothing more from the player's own edge after a WebSocket has fai
   await page.route(/\.js\b/, (route) => route.abort());
   await page.locator("#start").click();
   await until(page, "player.plain && player.currentTime > 1");
+});
+
+test("KnownBug: a place that was reached on HLS is not saved at a return in a pause", async (t) => {
+  const { page } = await aboutToReturn(t, "pia", []);
+  await page.evaluate("player.pause(); player.currentTime = 40");
+  await until(page, "player.session");
+  await page.waitForTimeout(SAVE_INTERVAL_MS);
+  const places = await page.evaluate(
+    `player.api.start(${lecture}, 100).then((start) => start.places)`,
+  );
+  assert.notDeepEqual(
+    (places as { frame: number }[] | undefined)?.map(({ frame }) => frame),
+    [1000],
+  );
+  assert.equal(await page.evaluate("player.currentTime"), 40);
 });
