@@ -14,11 +14,11 @@ An independent tester (a model) listed these at 69cf4110. Where two statements d
 | X29 | No upgrade breaks a promise | Kept from 0.5.0 on. [It cannot be for 0.4.0](bugs/K68-upgrade-stops-saving.md) |
 | X30 | All earlier releases' positions open | A slip in the weaker text: 0.1.0's are read too |
 | X31 | No request waits for the director | [An edge with no map serves alone](bugs/K45-edge-without-director-refuses-all.md), but first waits a moment for one |
-| X32 | A stale map breaks no promise | A slip: it costs streams, which promise 5 bounds |
+| X32 | A stale map breaks no promise | **The text was weakened:** it costs streams, which promise 5 bounds. Merging across edges needs a director |
 | X33 | A used or voided token is refused everywhere | [Partly kept](../docs/security.md#what-is-not-protected) |
 | X34 | Only edges' ports are public | A slip: teachers reach the studio |
 | X35 | The package describes eight nodes | A slip: nine |
-| X36 | `convoy status` shows each node | A slip: studios are no members of the cluster, and the alerts watch them |
+| X36 | `convoy status` shows each node | **The text was weakened:** studios are no members of the cluster, and only the alerts watch them |
 | X37 | Only studios write to the library | A slip: the commands do too |
 | X38 | Uploads stay hidden, and a removal can be undone | Both are of the teacher's page. The other texts are of HTTP and the command, and now say so |
 | X39 | Only teachers see unreleased lectures | A slip: so do the operator's `preview` tokens |

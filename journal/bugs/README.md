@@ -5,23 +5,22 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | Name | Bug | State | What the fix cost |
 |---|---|---|---|
 | [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed where [a cookie](../one-time-links.md) can be kept | Where storage and cookies are denied, Back signs the student out. |
-| [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | not a bug | none |
+| [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | open | time |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
-| [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | open | none |
-| [card-starts-late-with-silent-home-edge](card-starts-late-with-silent-home-edge.md) | While the edge that served the page is frozen, every lecture that it opens starts late | partly fixed | none |
+| [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | fixed for a full link, and open for a full core | streams, and on that core some refusals |
 | [changes-never-pass-failing-studio](changes-never-pass-failing-studio.md) | nginx did not pass over a studio that answered 503 to a POST | partly fixed | the proxy's settings must be written again. A creation without a `key` that is sent again may leave an empty upload |
 | [closed-pause-goes-second](closed-pause-goes-second.md) | A pause in a stall of the store stayed behind an older place if the student then left | partly fixed | none |
-| [dashboard-misleads](dashboard-misleads.md) | The dashboard misled in five ways | partly fixed | an edge that has been silent stays out of the totals for about 2 s more |
 | [drain-stacks-key-frames](drain-stacks-key-frames.md) | Draining an edge under a class on slides breaks the rate for good | fixed, but for the window that holds the move | A stream that is moved merges with no other for 10 s |
-| [first-copy-makes-cluster-foreign](first-copy-makes-cluster-foreign.md) | The first copy of a media folder made nodes refuse the cluster's library | partly fixed | a copy of a folder must get `identity` before its first description |
 | [frames-new-tab-is-signed-out](frames-new-tab-is-signed-out.md) | A tab that is opened from another site's frame is not signed in | open | none |
 | [halved-link-strands-viewers](halved-link-strands-viewers.md) | A lone edge's halved link stays full, and a few who are shed never hear it | fixed in simulation, and kept in the few real runs that were made. See [the fix](#the-fix). Those who stay [still lose the rate](K17.md) at first | A node also refuses newcomers while a full queue drops its packets. After a collapse to a seventh, an edge may shed twice and keep a fifth of those who would fit |
+| [heirs-change-often](heirs-change-often.md) | Standbys move more often than a first test allowed | open | none |
 | [held-key-piles-lead-ins](held-key-piles-lead-ins.md) | The last seek of a held arrow key waits behind the lead-ins of the others | open | On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats |
+| [hls-fails-with-home-edge](hls-fails-with-home-edge.md) | HLS never began once the page's own edge had died | partly fixed | a page whose first WebSocket fails fetches hls.js, although it may never need it |
+| [hung-disk-may-stall-sending](hung-disk-may-stall-sending.md) | A hung disk could stall a stream server's sending thread | open, and never seen | that server's viewers move to others, as after a failure |
 | [K1-two-old-disks-lose-a-save](K1-two-old-disks-lose-a-save.md) | Two old disks of five answer without an acknowledged save | open | none |
+| [K11-zone-fault-on-full-cores-sends-back](K11-zone-fault-on-full-cores-sends-back.md) | Viewers went back in zone faults on full processors | open | none |
 | [K12](K12.md) | An edge that was cut off from the store left its viewers unsaved, if there was no director or no room | fixed, wherever a stream server reaches the store | stream servers should be let through to the store's port. While a shard is down, each edge makes one more handshake a second with a stream server, for each silent replica |
-| [K13-frozen-after-overload-goes-on-unsaved](K13-frozen-after-overload-goes-on-unsaved.md) | Victims of an edge that had been overloaded went on unsaved | partly fixed | with no quorum, a recovery from an overloaded edge waits for one failed save |
-| [K14-sent-back-with-healthy-store](K14-sent-back-with-healthy-store.md) | After a lone edge's outage, a distant store was called `no_quorum` | partly fixed | if the store really lacks its quorum then, going back takes up to 1 s longer |
-| [K15-own-outage-revives-old-place](K15-own-outage-revives-old-place.md) | A late save brought back a place that had been replaced | partly fixed | one more round trip for a viewing that plays on after its place was replaced. If its page closes just then, that unacknowledged save is dropped |
+| [K12-old-players-go-back](K12-old-players-go-back.md) | With no quorum, players of 0.5.0 and earlier go back although nothing has failed | open | none |
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
@@ -32,68 +31,70 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K22](K22.md) | About one fresh seed in 2,000 fails | partly fixed | none |
 | [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | partly fixed | A fast stream keeps its viewers' longest round trip as a margin: +4.3% at 32 ms and +3.6% at 100 ms, where it ran at +4.5%. So distant viewers merge more slowly. An edge reads each playing viewer's socket state once a second |
 | [K24](K24.md) | K24: multicast broke the rate with 20,000 viewers | open | none |
-| [K24-restored-library-reopens-lecture](K24-restored-library-reopens-lecture.md) | `lectures restored` reopened closed lectures in silence | partly fixed | a lecture that was trimmed, replaced or otherwise closed since the backup must be released again |
 | [K25](K25.md) | K25: no release night has passed at full size | open | none |
 | [K25-spent-link-served-without-quorum](K25-spent-link-served-without-quorum.md) | Without a quorum, an edge played on for a spent link | partly fixed | in an outage, a read every 5 s for each connected bare token |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
-| [K26-spent-link-opens-after-restore](K26-spent-link-opens-after-restore.md) | A link that was used after the backup opens again | open | none |
-| [K28-outdated-ledger-revives-erased-student](K28-outdated-ledger-revives-erased-student.md) | An outdated ledger brought an erased student back | fixed where etcd outlives the store | `erase`, `sign-out`, `backup` and `restore` each call etcd, and wait up to two seconds for each member that is silent |
+| [K26-spent-link-opens-after-restore](K26-spent-link-opens-after-restore.md) | A link that was used after the backup opens again | fixed where the edge's data folder outlives the store | an edge with unexpired used links reads up to eight records a second, and keeps up to 3.2 MB on its disk |
+| [K27-restored-tabs-stay-signed-in](K27-restored-tabs-stay-signed-in.md) | A browser that restores its tabs stays signed in | open | none |
+| [K28-outdated-ledger-revives-erased-student](K28-outdated-ledger-revives-erased-student.md) | An outdated ledger brought an erased student back | fixed where etcd outlives the store | `erase`, `sign-out`, `backup` and `restore` each need etcd, and fail after 10 s without it. All but `restore` do their work first |
 | [K29](K29.md) | K29: a start waits behind a failure's handshakes at a busy proxy | open | none |
 | [K29-erasure-misses-copies](K29-erasure-misses-copies.md) | An erasure does not reach earlier backups, `set-aside` files or dead disks | open | none |
 | [K30](K30.md) | K30: tests that were loosened after a failing run | fixed, but for the stall that the ten-slot seeds still find | none |
 | [K30-renditions](K30-renditions.md) | `renditions.test.ts` let a slow link pass for a dead edge for 3 s | no bug | none |
 | [K31](K31.md) | K31: promise 5's bounds rose to pay for the rate budget | no bug | none |
 | [K31-one-pass-takes-reserve-on-each-edge](K31-one-pass-takes-reserve-on-each-edge.md) | One pass takes a stream from the reserve on each edge | fixed while a director is in reach. Open without one | While the reserve is in use, each edge hears up to 128 claims a second, of 28 bytes, from every edge |
+| [K33-flood-of-requests](K33-flood-of-requests.md) | A flood of requests keeps newcomers waiting | open | none |
+| [K34-etcd-is-open](K34-etcd-is-open.md) | etcd is open by default | it lets nobody in, and leaks nothing about a student. Whoever reaches it can still spoil its values | none |
 | [K35-no-issuer-shares-first-issuers-places](K35-no-issuer-shares-first-issuers-places.md) | Students with no issuer share places with a first issuer that 0.3.1 chose | open | none |
+| [K36-connections-outlive-tokens](K36-connections-outlive-tokens.md) | A connection outlived its token for ever | fixed. The other caveats of the security page are judged below | a connection is closed about a day after its token expired, also in mid-lecture |
 | [K39-cluster-stays-collapsed](K39-cluster-stays-collapsed.md) | Edges whose processors are full stay collapsed | open, and much milder in simulation. The run that showed it was not repeated | A node that collapses keeps about a third of its work. Its room returns within 2 minutes, or 15 if it collapses again |
 | [K4-edge-takes-retired-machines-store](K4-edge-takes-retired-machines-store.md) | A restarted edge saved into a store that retired machines had founded | partly fixed | a shard's members keep dialling the addresses that they replaced, ten times a second. Another store cannot be founded at such an address while they reach it |
 | [K44-restart-beside-dead-replica-stops-saving](K44-restart-beside-dead-replica-stops-saving.md) | With one of three replicas dead, an orderly restart of another stopped the shard | fixed for an orderly stop. [A crash has no fix](K9.md) | one of three stops voting at SIGTERM, 1.5 s before it exits |
 | [K45-edge-waits-for-bucket](K45-edge-waits-for-bucket.md) | An edge that starts without its bucket plays nothing | open | none |
 | [K46-foreign-library-closes-lectures](K46-foreign-library-closes-lectures.md) | An edge with another library closed lectures on the other edges | partly fixed | new fields between nodes. Putting another library in place needs `lectures restored` |
-| [K5-zeroed-sound-passes-in-silence](K5-zeroed-sound-passes-in-silence.md) | A WAV file with a hole of zeros was ingested with no warning | partly fixed | a passage that was muted to exact zeros draws the warning too |
+| [K50-unused-link-waits-in-a-cut](K50-unused-link-waits-in-a-cut.md) | An unused link waits at an edge that is cut off | open, by design | none |
 | [K60-one-costly-second-closes-young-node](K60-one-costly-second-closes-young-node.md) | One costly second closes a young node | fixed, but for the first three seconds | A node's room grows sooner when its work becomes much cheaper |
-| [K64-paused-viewer-leaves-stalled-edge](K64-paused-viewer-leaves-stalled-edge.md) | A paused viewer left an edge that stalled for 0.6 s | open | none |
 | [K68-upgrade-stops-saving](K68-upgrade-stops-saving.md) | The upgrade from 0.4.0 stops saving | open | none |
+| [K78-crowd-leaves-at-once](K78-crowd-leaves-at-once.md) | A crowd that left at once cost those who stayed the rate | open | none |
 | [K8-own-outage-sends-back](K8-own-outage-sends-back.md) | With no quorum, a student's own outage sent them back | partly fixed | optional fields in `play`, `unsaved` and the answers of witnesses |
+| [K80-start-behind-frozen-edges](K80-start-behind-frozen-edges.md) | A start is late while the first six edges of its route are frozen | open | none |
 | [K9](K9.md) | With one replica dead, a second that restarts never serves | mended by [five replicas](../five-replicas.md). It stays a limit of three | availability |
+| [K90-seed-1414372](K90-seed-1414372.md) | Seed 1414372: "5 s of play without a save" | not a bug of the product | none |
+| [K95-late-freezes-on-weak-links](K95-late-freezes-on-weak-links.md) | On a slow link the picture froze about 11 s after a start or seek | partly fixed | on the model links of 0.8 to 1.5 Mbit/s, the first step up comes 1 to 4 s later |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
-| [last-edge-refuses-every-start](last-edge-refuses-every-start.md) | The last edge left refused every start once | partly fixed | on an edge that is really cut off and holds a viewer who came back, a start at a chosen frame plays unsaved until it is handed over |
 | [listed-zones-merge-apart](listed-zones-merge-apart.md) | Zones that keep their students near take more streams than promise 5 allows | open | streams. Simulated, `brief` takes 24.9/√P against 17, and `study` 11.9 against 8 |
 | [look-up-removes-watched](look-up-removes-watched.md) | A look at one moment takes "Watched" from a finished lecture | partly fixed | `viewing` in the answer of `/places` |
+| [lossy-links-refuse-starts](lossy-links-refuse-starts.md) | Lossy links to distant stream servers refuse starts of real video | open | time. Those students are told, and their players ask again |
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
 | [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
-| [nginx-replay-revives-cancelled-upload](nginx-replay-revives-cancelled-upload.md) | nginx repeats an abandoned creation, and so brings a cancelled upload back as an empty one | open | none |
 | [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
-| [own-outage-still-sends-back](own-outage-still-sends-back.md) | With no quorum, a student's own outage still sends them back if it closes their connection | open | none |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. [Across edges](K31-one-pass-takes-reserve-on-each-edge.md) it was mended later | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
+| [paused-return-from-hls-saves-nothing](paused-return-from-hls-saves-nothing.md) | Back from HLS in a pause, the player shows a place that it has not saved | open | none |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
-| [repeated-restored-opens-copies](repeated-restored-opens-copies.md) | A second `lectures restored` opened a hidden lecture at nodes with a copy | partly fixed | copies of a folder need such a lecture's description again before its teachers can watch it there |
+| [proxy-restart-waits-for-handshakes](proxy-restart-waits-for-handshakes.md) | After a proxy's restart, viewers wait for their handshakes | open | time. The last of 1,200 viewers played 5.6 s after HAProxy was back |
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
-| [restored-trusts-lagging-read](restored-trusts-lagging-read.md) | `lectures restored` reopened a closed lecture if one read lagged | fixed, unless a listing lags too | the command writes each closed lecture's description once more, a byte longer |
-| [retried-pause-revives-place](retried-pause-revives-place.md) | After an outage of the store, a paused tab's retry brings back a replaced place | open | none |
-| [scrolling-in-pause-gives-up-place](scrolling-in-pause-gives-up-place.md) | A paused student who scrolls down the course's page loses their place on the edge | partly fixed | up to seven paused frames of a student stay connected out of sight |
+| [rush-refused-just-freed-slots](rush-refused-just-freed-slots.md) | A rush is refused slots that merges have just freed | open | a few refusals, with up to 2% of the slots free beyond the reserve |
 | [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | open | none |
-| [seed-1402572](seed-1402572.md) | Viewers go back while three returned replicas wait for a fourth | open | Saving stopped for 14 s, 9 s of them with four of five replicas running. Twelve viewers went back |
-| [seed-1402757](seed-1402757.md) | A newcomer who acts three times in 32 ms is refused for slots | open | One refusal |
-| [seed-1408202](seed-1408202.md) | A seek is late when its edge dies while another is frozen | open | One first frame after 510 ms |
-| [seed-4401491](seed-4401491.md) | A start is late when a stream server and then its edge go deaf | open | One first frame after 683 ms |
+| [seed-1402572](seed-1402572.md) | Viewers go back while three returned replicas wait for a fourth | fixed, in the checker | Saving stopped for 14 s, 9 s of them with four of five replicas running. Twelve viewers went back |
+| [seed-4401491](seed-4401491.md) | A start is late when a stream server and then its edge go deaf | not reproduced | One first frame after 683 ms |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [severed-or-alone](severed-or-alone.md) | A zone cannot tell a cut from the other zones' death | open | time, one refusal, or play that is unsaved until the cut ends |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
-| [stall-without-director-closes-node](stall-without-director-closes-node.md) | With no director, room that a node gives up at a stall does not come back | open | none |
-| [stalling-server-is-used-again](stalling-server-is-used-again.md) | Edges give new streams to a server that keeps stalling | open | those viewers are interrupted if a later stall lasts about 700 ms |
+| [slow-cores-refuse-stored-video](slow-cores-refuse-stored-video.md) | An edge on slow cores refuses stored video that a faster one carries | not a bug, as far as it was traced | none |
+| [stalling-server-is-used-again](stalling-server-is-used-again.md) | Edges give new streams to a server that keeps stalling | fixed, but for lectures from a bucket | for 10 s after a stall, the other servers of the zone take the new streams, as far as they have room |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
+| [stolen-time-breaks-promises](stolen-time-breaks-promises.md) | Hosts that take much of a machine's time break the rate, and delay saves | open | time. No night has passed on separate machines |
 | [tabs-started-together-share-one-pass](tabs-started-together-share-one-pass.md) | Two screens of one account that start together count as one pass | fixed for screens that start on one edge | none |
-| [taking-offer-in-full-cluster-stops-lecture](taking-offer-in-full-cluster-stops-lecture.md) | In a full cluster, "Continue from 20:01" ends a playing student's stream and gives their place away | partly fixed | none |
+| [ticket-lists-no-places](ticket-lists-no-places.md) | As a cut of the store heals, a ticket lists none of the student's places | open | none |
 | [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too | A launch in a tab loads one more small page and its script. |
 | [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | fixed by [kept places](../kept-places.md) | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
-| [unchanged-captions-conflict](unchanged-captions-conflict.md) | A colleague's other edit keeps an open editor from replacing captions | open | none |
-| [upgrade-ends-open-lecture](upgrade-ends-open-lecture.md) | After an upgrade, a student's own launch ended her open lecture | partly fixed | none |
+| [two-unexplained-violations-of-real-video](two-unexplained-violations-of-real-video.md) | Two rate violations among 5,000 viewers of real video | open, and not traced | two windows, in 29.9 million frames |
 | [upgrade-keeps-expired-summaries](upgrade-keeps-expired-summaries.md) | After an upgrade, old summaries stayed but `export` hid them | partly fixed | summaries may stay for a second `summary_days` after an upgrade |
-| [upgrade-voids-download-links](upgrade-voids-download-links.md) | The upgrade from 0.5.0 voids links to copies | open | a link from before the upgrade gets 410, up to six hours early. The lecture's page gives a new one |
+| [upgrade-voids-download-links](upgrade-voids-download-links.md) | The upgrade from 0.5.0 voids links to copies | fixed, except for a resumed download that proves nothing | with a link from before the upgrade, `curl -C -` gets 410. The lecture's page gives a new one |
 | [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed. [Kept places](../kept-places.md) ended the last case, a save of 0.3.1 on the same day | see [K2](K2.md#the-third-fix) |
+| [young-audience-in-zones-passes-bound](young-audience-in-zones-passes-bound.md) | A young audience in zones passes the bound on streams | open | none |
 | [abandoned-replace-returns](abandoned-replace-returns.md) | An interrupted `replace` was carried out by the next one, and stopped a shard | fixed | none |
 | [add-shard-copies-no-erasure](add-shard-copies-no-erasure.md) | `add-shard` gave earlier erasures no copy | fixed | `add-shard` reads the whole store once more |
 | [add-shard-loses-copied-keys](add-shard-loses-copied-keys.md) | `add-shard` deleted positions that the new shard had lost | fixed | the copy starts over if two of the new nodes restart during it, even with their disks |
@@ -108,7 +109,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [back-without-storage-shows-last-student](back-without-storage-shows-last-student.md) | With storage denied, Back showed the last student's page | fixed | Where storage is denied, Back from another page signs the student out, as a reload always did. They open the lectures from their course again. This includes a course page's frame in a browser that blocks other sites' storage. |
 | [backup-leaves-sign-out-off-ledger](backup-leaves-sign-out-off-ledger.md) | A sign-out from 0.5.0 or another machine never reached the ledger, so a restore undid it | fixed | none |
 | [backup-passes-with-lost-ledger](backup-passes-with-lost-ledger.md) | The nightly backup passed although its ledger was lost | fixed | a backup on a machine that does not have the ledger now exits with 3 |
-| [backup-vouches-for-outdated-ledger](backup-vouches-for-outdated-ledger.md) | A backup made an outdated ledger pass | fixed | etcd's note grows by 40 bytes for each student who is erased or signed out, in each store that used the ledger. By that count, etcd's default limit of 1.5 MiB takes about 39,000. Past it, commands warn that they could not note the ledger |
+| [backup-vouches-for-outdated-ledger](backup-vouches-for-outdated-ledger.md) | A backup made an outdated ledger pass | fixed | etcd's note grows by 40 bytes for each student who is erased or signed out, in each store that used the ledger. At first [that filled etcd](erasures-fill-etcd.md) |
 | [bad-cue-drops-mp4-track](bad-cue-drops-mp4-track.md) | One bad cue dropped a whole MP4 subtitle track | fixed | none |
 | [bad-index-empties-table](bad-index-empties-table.md) | A table with a damaged index was salvaged as empty | fixed | the program links LZ4, which RocksDB already needs. A salvage holds such a table in memory, and needs room for a copy |
 | [bad-sector-in-wal](bad-sector-in-wal.md) | An unreadable write-ahead log defeated the salvage | fixed | none |
@@ -132,11 +133,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [campus-outage-sheds-edge](campus-outage-sheds-edge.md) | A 1.5 s outage of one campus cut an edge's room from 7,400 viewers to 34 | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [cancelled-key-gives-dead-upload](cancelled-key-gives-dead-upload.md) | A cancelled upload's key gave a dead address | fixed | none |
 | [cancelled-upload-leaves-a-part](cancelled-upload-leaves-a-part.md) | A cancelled upload left a part for good | fixed | one more read for each part |
+| [caption-files-cost-their-square](caption-files-cost-their-square.md) | Two kinds of caption file cost the square of their size | fixed | none |
 | [caption-track-cannot-be-deleted](caption-track-cannot-be-deleted.md) | A caption track was stored under a language that the studio then refused | fixed | none |
 | [caption-tracks-have-no-limit](caption-tracks-have-no-limit.md) | Caption tracks had no limit, and filled an edge's memory | fixed | a lecture takes no more captions past 64 tracks or 16 MiB. Adding a track reads the others |
 | [caption-words-read-as-times](caption-words-read-as-times.md) | Accepted captions could not be read back | fixed | none |
 | [captions-replace-other-language](captions-replace-other-language.md) | Spanish captions replaced the English ones | fixed | none |
+| [captions-replaced-unasked-under-alias](captions-replaced-unasked-under-alias.md) | A second caption file replaced the first with no question | fixed | a new parameter, `replace=no` |
 | [card-click-starts-late](card-click-starts-late.md) | A click on a card took over 500 ms to the first picture | fixed | such a start has a smaller cushion |
+| [card-starts-late-with-silent-home-edge](card-starts-late-with-silent-home-edge.md) | While the edge that served the page is frozen, every lecture that it opens starts late | fixed | an edge that suddenly takes over twice as long, and over 100 ms, has its request repeated at one other |
 | [catalogue-stuck-on-dead-edge](catalogue-stuck-on-dead-edge.md) | The catalogue was stuck on the edge that had served it | fixed | one more request, with a read of the store, for each visit to the list |
 | [checker-excused-by-players-reports](checker-excused-by-players-reports.md) | Two changes to the C++ player's reports let breaches pass the checker | fixed | none |
 | [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | fixed | None |
@@ -191,6 +195,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [damaged-description-opens-early](damaged-description-opens-early.md) | An edge with a damaged description went by the old one | fixed | availability: a lecture whose new description cannot be read is left to other nodes at once |
 | [damaged-log-delays-studio](damaged-log-delays-studio.md) | A bucket's damaged log delayed a studio's start | fixed | none |
 | [damaged-object-stops-library](damaged-object-stops-library.md) | One damaged description in a bucket stopped the whole library | fixed | two more requests after a read that fails |
+| [dashboard-misleads](dashboard-misleads.md) | The dashboard misled in five ways | fixed | an edge that has been silent stays out of the totals for about 2 s more |
 | [dead-edges-return-to-map](dead-edges-return-to-map.md) | One node's return put long-dead edges back in the map | fixed | an edge that was lost with most others gets the map, and any order, up to 4 s after it returns |
 | [dead-first-address](dead-first-address.md) | A host whose first address was silent was never reached | fixed | Speed, not measured: three more system calls for each dial. |
 | [dead-proxy-raises-no-alert](dead-proxy-raises-no-alert.md) | No alert fired for a proxy that had been dead since the edges started | fixed | an edge that cannot reach `proxy.url` pages until its first request, and then raises a ticket |
@@ -211,6 +216,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [drain-leaves-keyless-edge](drain-leaves-keyless-edge.md) | `convoy drain` emptied the last edge that could check tokens | fixed | the last sound node of a role cannot be drained while the others are impaired. SIGTERM still stops it |
 | [drain-leaves-keyless-edge-again](drain-leaves-keyless-edge-again.md) | Any small trouble let a drain leave only a keyless edge | fixed | a new field in a node's report |
 | [drain-lost-after-etcd-outage](drain-lost-after-etcd-outage.md) | A drain that only its node had heard was lost when both it and the director restarted | fixed | an undrain that its node has not heard is lost if etcd loses it and the director restarts |
+| [drain-misses-unheard-edge](drain-misses-unheard-edge.md) | `drain` exits with 0 for an edge that the director cannot hear | fixed | the drain of an edge that is frozen or switched off fails, although the order is kept. `--no-wait` still acknowledges it |
 | [drain-misses-unheard-server](drain-misses-unheard-server.md) | `drain` exits with 0 for a stream server that the director cannot hear | fixed | the drain of a stream server that is frozen or switched off fails, although the order is kept |
 | [drain-order-lost](drain-order-lost.md) | A change of director lost an order to drain or undrain | fixed | new fields on the control link and in etcd's record. The commands take about a second longer |
 | [drain-stuck-on-unready-edge](drain-stuck-on-unready-edge.md) | A drain offered its viewers only to an edge that could not serve | fixed | none |
@@ -246,6 +252,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [erase-without-platform-misses](erase-without-platform-misses.md) | `erase` with a config that lacked `[platform]` made `none` the first issuer | fixed | with no issuer, `erase` of an unknown student needs `--issuer none` until an edge has started |
 | [erased-id-stays-in-damaged](erased-id-stays-in-damaged.md) | An erased id stayed for good in `damaged/` | fixed | none |
 | [erasure-dated-in-future-drops-later-viewings](erasure-dated-in-future-drops-later-viewings.md) | After a fast clock was mended, `erase` dropped later summaries too | fixed | new notes, `viewings/erased/TIME.STUDENT.ROW` |
+| [erasures-blank-others-figures](erasures-blank-others-figures.md) | Erasing students blanked the figures of others | fixed | a mark has 31 bits, and so is its student's alone until a span has five. Upgrade all studios together: one of 0.5.0 may count a student twice in figures that a newer one has written |
+| [erasures-fill-etcd](erasures-fill-etcd.md) | Erasures filled etcd | fixed | each `erase`, `sign-out`, `backup` and `restore` reads one key for each earlier erasure |
 | [errors-cannot-be-dismissed](errors-cannot-be-dismissed.md) | Errors on the teacher's page could not be dismissed | fixed | none |
 | [exact-trim-keeps-cut-caption](exact-trim-keeps-cut-caption.md) | Trimming again from the moved start did not hide an earlier caption | fixed | saving the same trim twice drops that caption |
 | [export-leaves-named-characters](export-leaves-named-characters.md) | `export` left `&eacute;` in captions | fixed | the program links libxml2, which FFmpeg already needs |
@@ -273,6 +281,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [firefox-misses-covering-bar](firefox-misses-covering-bar.md) | In Firefox, an offer under the page's own bar counted as read | fixed | none |
 | [firefox-uploads-changed-file](firefox-uploads-changed-file.md) | In Firefox, a file that changes during its upload becomes a lecture of both files | fixed | the page reads and checksums each file twice, so a large upload pauses before its last chunk. A chunk of 64 MiB passes through memory |
 | [firefox-without-cookies-blank](firefox-without-cookies-blank.md) | In a Firefox that blocks other sites' cookies, a launch ended in a blank frame | fixed | none |
+| [first-copy-makes-cluster-foreign](first-copy-makes-cluster-foreign.md) | The first copy of a media folder made nodes refuse the cluster's library | fixed | a new field in descriptions, which 0.5.0 passes over |
 | [first-issuer-inherits-places](first-issuer-inherits-places.md) | A cluster's first `issuer` got the places of a platform that had none | fixed | a platform that gains an issuer must set `former_issuer = "none"` to keep its places. An edge with no issuer also asks the store which was first |
 | [flapping-network-ends-saving](flapping-network-ends-saving.md) | Two outages in a row moved a player to HLS for good | fixed | on a network that drops handshakes in silence, HLS starts 2 s later |
 | [floating-picture-wrong-in-pause](floating-picture-wrong-in-pause.md) | In a pause, picture in picture showed black or the wrong slide | fixed | the window's button shows Pause for those 0.4 s |
@@ -308,6 +317,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [healed-cut-drains-edges](healed-cut-drains-edges.md) | When a cut of the store heals for all edges at once, the director drains some of them | fixed | while a shard is cut off, each edge dials its silent replicas twice a second |
 | [herd-on-young-edges-moves-many](herd-on-young-edges-moves-many.md) | A premiere on edges that have just started can move over a twentieth of the viewers | fixed | A few more handovers than intended. Nobody was refused or detached, and no promise broke |
 | [here-buttons-give-zero-on-hls](here-buttons-give-zero-on-hls.md) | With the preview on HLS, the editor's "here" buttons give 0:00 | fixed | none |
+| [here-buttons-miss-seek-in-sound](here-buttons-miss-seek-in-sound.md) | The editor's "here" buttons missed a seek in a lecture with no picture | fixed | none |
 | [hidden-frame-reads-offer](hidden-frame-reads-offer.md) | In a frame, an offer that was scrolled away at once counted as read | fixed | none |
 | [hidden-lecture-restarts-course-list](hidden-lecture-restarts-course-list.md) | The page after a hidden lecture began the list again | fixed | `before` may now get 409, and a program must then ask for the first page again |
 | [hidden-lecture-says-no-access](hidden-lecture-says-no-access.md) | A hidden lecture told its own students that they had no access | fixed | none |
@@ -320,8 +330,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [hls-new-link-drops-captions](hls-new-link-drops-captions.md) | A new HLS link turned the captions off and reset the speed | fixed | none |
 | [hls-return-in-full-screen](hls-return-in-full-screen.md) | Leaving HLS in full screen left a lecture that took no click or key | fixed | none |
 | [hls-return-repeats-ready](hls-return-repeats-ready.md) | Leaving HLS raised `ready` again | fixed | none |
+| [hls-shows-no-captions](hls-shows-no-captions.md) | The fallback to HLS dropped the captions that were on | fixed | none |
 | [hls-starts-at-zero-after-store-pause](hls-starts-at-zero-after-store-pause.md) | HLS took an unanswered look-up for "no place" | fixed | while the store has no quorum, HLS waits unless the student chooses the beginning |
 | [hls-stays-beside-drained-edge](hls-stays-beside-drained-edge.md) | A player stays on HLS, and saves no place, while its page's edge refuses beside an idle one | fixed | a look may open up to ten connections in turn, while edges refuse |
+| [hls-stays-dead-after-reopening](hls-stays-dead-after-reopening.md) | On HLS, a lecture that had been closed never played again | fixed | a page that is left on a closed lecture asks an edge every few seconds |
 | [hung-description-stops-scans](hung-description-stops-scans.md) | One hung description kept a node from seeing any change | fixed | a thread for each hung description |
 | [hung-descriptions-hide-sound-ones](hung-descriptions-hide-sound-ones.md) | 64 descriptions that hung cost every lecture after them | fixed | a scan takes 2 to 4 s more for each 64 that hang |
 | [hung-disk-blocks-catching-up](hung-disk-blocks-catching-up.md) | One hung disk kept four sound replicas without a quorum | fixed | a replica whose disk takes over 4 s for one page refuses to be copied meanwhile |
@@ -344,8 +356,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [k10-no-start-without-bucket](k10-no-start-without-bucket.md) | K10: a stream server that restarted without its bucket played nothing | fixed | a small file for each lecture, on each stream server |
 | [k11-four-hung-files](k11-four-hung-files.md) | K11: four hung lectures stopped every other lecture | fixed | three threads for each hung lecture, which stay until the server stops |
 | [K13](K13.md) | K13: the audit's `burst` refused plays while over 6% of the slots were free | fixed | In a rush an edge may ask each of its servers before it refuses, within the same deadline |
+| [K13-frozen-after-overload-goes-on-unsaved](K13-frozen-after-overload-goes-on-unsaved.md) | Victims of an edge that had been overloaded went on unsaved | fixed | with no quorum, a recovery from an overloaded edge waits up to 0.9 s for a verdict |
 | [k14-buffered-speed-change](k14-buffered-speed-change.md) | K14: screens stall when buffers hide demand that has no slot | fixed | A resume, seek or change of speed that plays from the buffer and needs a further stream waits for the edge's answer: a round trip or a handshake, and 420 ms at most. Near the limit, each opens a stream for a moment. While no stream server is in reach, such an action is refused. The protocol has a new field, `book` |
+| [K14-sent-back-with-healthy-store](K14-sent-back-with-healthy-store.md) | After a lone edge's outage, a distant store was called `no_quorum` | fixed | if the store really lacks its quorum then, going back takes up to 1 s longer |
 | [K15](K15.md) | K15: an edge's death on a stated link harmed the survivors' viewers | fixed | An edge's link admits 1 kB/s less for each viewer: 24% fewer viewers of 128-byte frames, and 0.5% fewer of real video |
+| [K15-own-outage-revives-old-place](K15-own-outage-revives-old-place.md) | A late save brought back a place that had been replaced | fixed | one more round trip for a viewing that plays on after its place was replaced. If its page closes just then, that unacknowledged save is dropped |
 | [K16-sitting-in-outage-goes-second](K16-sitting-in-outage-goes-second.md) | A sitting within an outage stayed behind an older place | fixed | one more round trip for such a pause |
 | [K17-position-past-the-end-is-kept](K17-position-past-the-end-is-kept.md) | The protocol's text said that a position past the end is saved as the length | fixed | none |
 | [K18](K18.md) | K18: a node shed a second time on 0.3 s of measurement | fixed | none |
@@ -356,19 +371,23 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K21](K21.md) | Recovery took just over 3 s when faults coincide | fixed | see [seed 807981](seed-807981.md) |
 | [K22-malformed-times-show-as-words](K22-malformed-times-show-as-words.md) | A cue's malformed times were shown as words | fixed | a cue's second line that begins like `10:30 --> 11:00` is refused |
 | [K23-edge-without-director-serves-closed-lecture](K23-edge-without-director-serves-closed-lecture.md) | An edge that missed a closing, and found no director, served the lecture | fixed | with no director, an edge that starts serves no stored lecture until it reaches the admin port of another edge or a stream server |
+| [K24-restored-library-reopens-lecture](K24-restored-library-reopens-lecture.md) | `lectures restored` reopened closed lectures in silence | fixed | a lecture that was closed since the backup must be released again, also if it was then deleted. Speed: 11 bytes for each lecture that was ever closed go into every node's greeting and memory, and into each writer's question. The command reads every description |
 | [K27](K27.md) | Whoever reached etcd could drain a node or name a director | fixed | values in etcd gain a seal, and unsealed ones from an earlier release are ignored |
 | [K28](K28.md) | One flood of connections kept every newcomer waiting | fixed | Availability: beyond 20,000 connections that are neither viewers nor nodes, the oldest of the busiest address is closed. That may be a browser's idle connection. |
 | [K3](K3.md) | Places saved before a restore went to another issuer's students | fixed | a restore that renames students leaves out the backup's erasures, and says so |
 | [K3-restore-pushes-out-live-place](K3-restore-pushes-out-live-place.md) | A restore deleted a place that both the store and its backup held | fixed | none |
 | [K30-two-readings-show-one-student](K30-two-readings-show-one-student.md) | Two readings of the figures showed one student's viewing | fixed | after a span has been read, up to four later students of it are held back, perhaps for good. A reading may write to the library |
+| [K32-conversion-fills-disk](K32-conversion-fills-disk.md) | A conversion could fill the disk under an upload, and had no bound in all | fixed | a studio lists the machine's processes each second while it converts |
 | [K45-edge-without-director-refuses-all](K45-edge-without-director-refuses-all.md) | An edge with no director and no kept map refuses everyone | fixed | such an edge does not know that it, or a stream server, was drained |
 | [K47-both-openings-of-a-link-lose](K47-both-openings-of-a-link-lose.md) | Two openings of one link both lost | fixed | opening a link takes two writes of the store, where it took one |
 | [K5](K5.md) | "Continue" returned a save that was answered with `ticket` | fixed | see [K1](K1.md) |
+| [K5-zeroed-sound-passes-in-silence](K5-zeroed-sound-passes-in-silence.md) | A WAV file with a hole of zeros was ingested with no warning | fixed | a passage that was muted to exact zeros draws the warning too, as do a noise gate's pauses |
 | [K51-reset-zone-stays-unsaved](K51-reset-zone-stays-unsaved.md) | A cut that resets connections leaves the director's zone unsaved | fixed | while half of the zones have no edge that is heard, a killed node leaves the map after up to 1.8 s, and not 0.5 |
 | [K52-frozen-ingest-holds-up-writers](K52-frozen-ingest-holds-up-writers.md) | A writer that froze while clearing drafts held up the others | fixed | one more lock file in the folder. A confined conversion, which makes a draft too, may now set and test such locks |
 | [k6-same-samples](k6-same-samples.md) | K6: a list took an edited recording for its original | fixed | speed: each run of a list reads every file whole. Format: digests are longer. A lecture of an older release, from a file of over 2 MiB, is no longer shared by a list, and its row fails if the file has a later time |
 | [K6-styled-captions-lose-latex](K6-styled-captions-lose-latex.md) | Captions with a styling order lost LaTeX that begins with r | fixed | a style's name in small letters, such as `{\rsign}`, stays as text unless its own line has another order |
 | [K62-continue-refused-in-short-pause](K62-continue-refused-in-short-pause.md) | "Continue" was refused when the replicas paused for 330 ms | fixed | in a real outage, more reads, and the refusal comes after up to 470 ms |
+| [K64-paused-viewer-leaves-stalled-edge](K64-paused-viewer-leaves-stalled-edge.md) | A paused viewer left an edge that stalled for 0.6 s | fixed | none |
 | [K7-copy-leaves-finished-upload](K7-copy-leaves-finished-upload.md) | A move to a bucket left a finished upload behind | fixed | none |
 | [k7-second-take-lost](k7-second-take-lost.md) | K7: a second take was lost | fixed | such an MPEG-TS file is copied among the drafts before it is converted |
 | [K8](K8.md) | An edge that started while one shard was down served no shard | fixed | see [lost-shard-flips-issuer](lost-shard-flips-issuer.md) |
@@ -390,9 +409,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [lagging-read-drops-notes](lagging-read-drops-notes.md) | A read that lagged made the studio delete notes unread | fixed | one more request for each object that a bucket lacks; a new field in `figures/ID` |
 | [lagging-read-hides-edit](lagging-read-hides-edit.md) | One lagging read hid an edit from a node for an hour | fixed | each node reads a changed description five more times |
 | [lagging-read-keeps-lecture-open](lagging-read-keeps-lecture-open.md) | A lecture stays open while a store's reads lag behind the edit that closed it | fixed | while reads lag behind such an edit, the lecture is refused to everybody |
+| [lagging-read-leaves-original](lagging-read-leaves-original.md) | `lectures remove` left the original if its first read lagged | fixed | none |
 | [lagging-reread-undoes-change](lagging-reread-undoes-change.md) | A re-read that lagged took a node back to an older description | fixed | a description that is restored or deleted by hand counts half a minute later; a removal costs each node one more request |
 | [large-captions-choke-link](large-captions-choke-link.md) | Captions that took over 5 s to download never showed | fixed | none |
 | [last-chunk-in-pieces](last-chunk-in-pieces.md) | A last chunk that came in pieces ended any node | fixed | none |
+| [last-edge-refuses-every-start](last-edge-refuses-every-start.md) | The last edge left refused every start once | fixed | on a single edge that is really cut off, with a stream server, a start at a chosen frame plays unsaved until it is handed over |
 | [last-save-with-retired-key](last-save-with-retired-key.md) | A last save kept trying a token whose key was retired | fixed | none |
 | [last-stopped-edge-knows-no-peer](last-stopped-edge-knows-no-peer.md) | The last edge to stop remembered no other | fixed | an edge that starts with no director may name edges that left in the 10 minutes before it stopped |
 | [late-closing-refuses-lecture](late-closing-refuses-lecture.md) | A closing edit that is logged late closes the lecture to everyone for half a minute | fixed | none |
@@ -406,7 +427,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [launch-needs-no-login](launch-needs-no-login.md) | Any site could post a launch's secret, at any age | fixed | none |
 | [lead-ins-overfill-link](lead-ins-overfill-link.md) | A few students' seeks broke the rate of those who only watched | fixed | On a link that is nearly full, or in a herd on a narrow one, starts and seeks between key frames are refused |
 | [lead-ins-overfill-server-link](lead-ins-overfill-server-link.md) | A few students' seeks overfilled a stream server's link | fixed | On a server's link that is nearly full, or in a herd on a narrow one, starts and seeks are refused |
+| [leaving-while-playing-goes-second](leaving-while-playing-goes-second.md) | In an outage of the store, a sitting that ended without a pause stayed behind an older place | fixed | none |
+| [ledger-put-back-by-root](ledger-put-back-by-root.md) | A ledger that root put back was shut to the nightly backup | fixed | none |
 | [left-token-reaches-next-site](left-token-reaches-next-site.md) | The next site in a tab could read a teacher's token | fixed | none |
+| [library-objects-are-world-readable](library-objects-are-world-readable.md) | Other users could read originals and summaries | fixed | a user who is neither the folder's owner nor in its group can no longer back up or copy these |
 | [link-goes-to-first-player](link-goes-to-first-player.md) | A link from a page's second player moved the first | fixed | none |
 | [link-lost-in-used-tab](link-lost-in-used-tab.md) | A copied link was lost in a tab with an old sign-in | fixed | one more request when the catalogue opens at a lecture |
 | [link-time-overwrites-place](link-time-overwrites-place.md) | A link's time was saved over the place before it was offered | fixed | none |
@@ -429,6 +453,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [lost-answer-makes-twin-lecture](lost-answer-makes-twin-lecture.md) | A lost answer left a second upload of one file | fixed | an upload's record and tus metadata gain `key` |
 | [lost-edit-closes-lecture](lost-edit-closes-lecture.md) | An edit that lost a race closed the lecture for half a minute | fixed | none |
 | [lost-shard-flips-issuer](lost-shard-flips-issuer.md) | One shard's loss gave students another platform's places | fixed | every edge writes one unchanged record to each shard every 5 s. A store that has no first issuer needs all its shards, once. One more key in each shard |
+| [lost-shard-passes-outdated-ledger](lost-shard-passes-outdated-ledger.md) | After a lost shard, an outdated ledger passed | fixed | with such a ledger, `restore` reads the store once more |
 | [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undid an erasure whose shard had lost all three disks | fixed | `restore` first reads the whole store. Each shard holds every erasure, and each `erase` deletes every shard's `damaged/` folders |
 | [lost-slides-told-as-a-second](lost-slides-told-as-a-second.md) | Thirty seconds of lost slides were told as one | fixed | none |
 | [lost-sound-script-never-retried](lost-sound-script-never-retried.md) | One lost request left a lecture silent | fixed | none |
@@ -438,6 +463,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [many-frames-block-play](many-frames-block-play.md) | Twenty frames on a course page used up the student's connections | fixed | A paused frame that is scrolled away leaves its stream, and dials again to play. |
 | [many-players-block-play](many-players-block-play.md) | On a page with many players, some could not start | fixed | on a page with several players, a start may need a handshake, and only two paused ones fill their buffers |
 | [measure-stops-at-damage](measure-stops-at-damage.md) | One object that the store could not give ended `lectures measure` | fixed | none |
+| [media-keys-go-to-closed-session](media-keys-go-to-closed-session.md) | The system's media keys went to a session that had closed | fixed | none |
 | [media-option-hides-broken-config](media-option-hides-broken-config.md) | With `--media` and faulty settings, a removal told no edge | fixed | none |
 | [mended-erasure-supersedes-lone-device](mended-erasure-supersedes-lone-device.md) | After a restore, a once-erased student's only device was superseded | fixed | none |
 | [mended-slow-clock-erases-fresh-saves](mended-slow-clock-erases-fresh-saves.md) | Mending one replica's slow clock erased fresh saves on all five | fixed | a place that has just expired may be offered once more, while a replica has yet to hear of that |
@@ -458,10 +484,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [new-token-overwrites-other-student](new-token-overwrites-other-student.md) | After a change of token, one student's place was saved over another's | fixed | see [K1](K1.md) |
 | [new-token-overwrites-other-student-page](new-token-overwrites-other-student-page.md) | A viewing went on under the next student's token | fixed | a new token with another `iss` or `sub` stops the lecture and loads it again, paused |
 | [next-lectures-token-drops-save](next-lectures-token-drops-save.md) | The next lecture's token lost the last save | fixed | none |
+| [next-student-gets-place-from-hls](next-student-gets-place-from-hls.md) | The next student got the place at which the last had left HLS | fixed | none |
 | [next-student-gets-unsaved-place](next-student-gets-unsaved-place.md) | The next student on a page continued from the last one's place | fixed | none |
 | [nginx-gives-up-with-good-edges](nginx-gives-up-with-good-edges.md) | nginx answered 502 while three edges were ready | fixed | a request that every edge fails is tried on all of them |
 | [nginx-keeps-failing-studio](nginx-keeps-failing-studio.md) | nginx kept using a studio that had lost its library | fixed | the proxy's settings must be written again |
 | [nginx-redirects-to-inner-port](nginx-redirects-to-inner-port.md) | nginx redirected the public address to its inner port | fixed | none |
+| [nginx-replay-revives-cancelled-upload](nginx-replay-revives-cancelled-upload.md) | nginx repeats an abandoned creation, and so brings a cancelled upload back as an empty one | fixed | none |
 | [nginx-waits-for-frozen-studio](nginx-waits-for-frozen-studio.md) | Without TLS, nginx held teachers' requests at a frozen studio | fixed | the proxy's settings must be written again. A change to a lecture that takes over two minutes gets 504, as behind HAProxy |
 | [nightly-backup-lacks-ledger](nightly-backup-lacks-ledger.md) | The packaged timer could neither begin nor read the ledger | fixed | `backup` exits with 3 if it cannot use its ledger. An upgrade of the package moves the ledger |
 | [no-descriptors-empties-room](no-descriptors-empties-room.md) | A reading that failed emptied an edge's room | fixed | none |
@@ -475,6 +503,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [offer-off-screen-consents](offer-off-screen-consents.md) | An offer that was scrolled out of the window counted as read | fixed | none |
 | [offer-shows-erased-place](offer-shows-erased-place.md) | An edge offered a place after it was erased | fixed | one more round to the store, for the first save over another viewing's place |
 | [offer-under-platforms-bar](offer-under-platforms-bar.md) | An offer that the outer page covered counted as read | fixed | In a frame in Firefox or Safari, or one that the outer page fades or distorts, Play alone never passes over another place. The student presses one of the offer's buttons. |
+| [offers-move-play](offers-move-play.md) | Offers moved Play from under the pointer | fixed | none |
+| [offline-player-undoes-erasure](offline-player-undoes-erasure.md) | A device that began to play offline before an erasure saved again after it | fixed | if the erasure is dated by a clock that is ahead, a press whose answer is held up across that date must be made again |
 | [offline-upload-made-twice](offline-upload-made-twice.md) | A file that was chosen offline became two lectures | fixed | none |
 | [old-command-erasure-stops-no-device](old-command-erasure-stops-no-device.md) | After a shard went back, an erasure by 3915fcf's command does not stop a device from saving | fixed | none |
 | [old-commands-later-backup-loses](old-commands-later-backup-loses.md) | A later backup by 3915fcf's command lost to an earlier one | fixed | an old disk again outranks every restored save of an earlier release |
@@ -499,6 +529,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [one-students-seeks-refuse-others](one-students-seeks-refuse-others.md) | One student who floods seeks has everybody else's starts and seeks refused | fixed | A student who keeps seeking faster than a sixteenth of the edge's link can carry is refused some seeks, even on an idle edge. Screens on one account have one share between them |
 | [one-unreadable-figure-stops-all-filing](one-unreadable-figure-stops-all-filing.md) | One unreadable file of figures stopped all filing | fixed | none |
 | [open-editor-overwrites-colleagues-edit](open-editor-overwrites-colleagues-edit.md) | An open editor overwrote a colleague's chapters and trim | fixed | Release now, Restore, Remove, and deleting or replacing captions, are refused after any change by somebody else that the page has not shown |
+| [open-page-keeps-corrected-captions](open-page-keeps-corrected-captions.md) | An open page kept the words of captions that had been corrected | fixed | each return to the tab asks whether the captions have changed |
 | [opened-lecture-defeats-restore](opened-lecture-defeats-restore.md) | Opening a lecture made `restore` keep the older place | fixed | none |
 | [opened-lecture-keeps-pre-upgrade-place](opened-lecture-keeps-pre-upgrade-place.md) | Opening a lecture made `restore` keep an earlier release's older place | fixed | without retention, `export` shows such a place's day of saving, not of opening |
 | [opening-makes-earlier-backup-win](opening-makes-earlier-backup-win.md) | Opening a lecture made the earlier of two backups win | fixed | an old disk again outranks every restored save of an earlier release |
@@ -510,10 +541,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [outlook-ignores-capacity](outlook-ignores-capacity.md) | The room left after a zone's loss ignored `edge.capacity` | fixed | a zone is `short` once the other edges' ceilings are below the load, although victims may pass a ceiling |
 | [overlapping-cues-exhaust-studio](overlapping-cues-exhaust-studio.md) | One caption file exhausted a studio's memory | fixed | captions past the new limits are refused, and a lecture that already stores such ones gets no copies |
 | [overlapping-cues-stall-others-copies](overlapping-cues-stall-others-copies.md) | Captions within the limits held up other courses' copies | fixed | a lecture's tracks share one limit on overlaps |
+| [overtaken-edit-leaves-files](overtaken-edit-leaves-files.md) | An edit that was overtaken, and then failed, left its files in the bucket | fixed | none |
 | [overtaken-seek-loses-stream](overtaken-seek-loses-stream.md) | A refused seek stalled the screen, if the one before it had been admitted | fixed | For 500 ms after a viewer seeks away, a shared stream holds the last 500 ms of its frames |
 | [own-link-signs-student-out](own-link-signs-student-out.md) | A student's own link ended her launch | fixed | none |
+| [own-outage-still-sends-back](own-outage-still-sends-back.md) | With no quorum, a student's own outage sent them back if it closed their connection | fixed | with no quorum, the victims of a killed edge wait up to 0.6 s longer before they go back |
 | [own-release-blocks-hiding](own-release-blocks-hiding.md) | A teacher's own Release kept her from hiding the lecture | fixed | none |
-| [own-save-hides-colleagues-captions](own-save-hides-colleagues-captions.md) | After a save of its own, an open editor overwrites a colleague's captions | fixed | one more request for each change of captions. After any change by a colleague, a teacher must open the lecture again to replace or delete its captions |
+| [own-save-hides-colleagues-captions](own-save-hides-colleagues-captions.md) | After a save of its own, an open editor overwrites a colleague's captions | fixed | one more request for each change of captions |
+| [package-fails-on-root-squash](package-fails-on-root-squash.md) | The package's upgrade failed on backups that root may not write | fixed | none |
+| [package-takes-over-shared-backups](package-takes-over-shared-backups.md) | Upgrading the package took a shared folder of backups, or failed | fixed | none |
 | [package-takes-over-shared-library](package-takes-over-shared-library.md) | Upgrading the package takes a shared library from the studio, or fails | fixed | none |
 | [page-never-passes-frozen-studio](page-never-passes-frozen-studio.md) | Behind nginx, the teacher's page never got past a frozen studio | fixed | the proxy's settings must be written again. The page takes twice as long to say that its only studio is frozen |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
@@ -569,9 +604,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [removed-captions-stay](removed-captions-stay.md) | Captions that had been removed were tried for ever | fixed | none |
 | [removed-id-reused-after-copy](removed-id-reused-after-copy.md) | A library copied without its empty folders reused a removed lecture's id | fixed | none |
 | [removed-lecture-says-no-access](removed-lecture-says-no-access.md) | A launched student was told "no access" for a removed lecture | fixed | none |
+| [removed-lecture-stays-on-offer](removed-lecture-stays-on-offer.md) | A removed lecture beyond the first page stayed under *Continue watching* | fixed | while such a lecture is on offer, each refresh lists up to five pages |
 | [removed-shard-pages-for-a-day](removed-shard-pages-for-a-day.md) | After a shard was removed, a healthy store paged "places are not saved" | fixed | none |
+| [reopened-editor-lacks-own-change](reopened-editor-lacks-own-change.md) | An editor that opened before the list had caught up lacked the page's own change | fixed | none |
 | [reopened-link-skips-offer](reopened-link-skips-offer.md) | Back to a link's moment overwrote the saved place | fixed | none |
 | [repeated-closing-falsely-confirmed](repeated-closing-falsely-confirmed.md) | A repeated closing was confirmed without asking any edge | fixed | none |
+| [repeated-restored-opens-copies](repeated-restored-opens-copies.md) | A second `lectures restored` opened a hidden lecture at nodes with a copy | fixed | copies of a folder need such a lecture's description again before its teachers can watch it there |
 | [repeated-write-deletes-live-video](repeated-write-deletes-live-video.md) | A write that a gateway repeated made `replace` delete its new video | fixed | such a failure may leave unused files |
 | [replace-overwrites-captions](replace-overwrites-captions.md) | `replace` deleted captions that no option named | fixed | none |
 | [replace-resets-key-interval](replace-resets-key-interval.md) | `replace` reset the key interval | fixed | none |
@@ -597,23 +635,26 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [restore-drops-places-silently](restore-drops-places-silently.md) | A restore dropped places that did not fit, and did not say so | fixed | `restore` prints students' ids |
 | [restore-ignores-backups-erasure](restore-ignores-backups-erasure.md) | A restore left an erased student's places on a disk that had missed the erasure | fixed | as for [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) |
 | [restore-lets-studio-reuse-id](restore-lets-studio-reuse-id.md) | During a restore a studio reused an id | fixed | one question to the director for each new id |
-| [restore-shuts-links-without-iat](restore-shuts-links-without-iat.md) | After a restore, no link without `iat` opened | fixed | [K26](K26-spent-link-opens-after-restore.md) is open again |
+| [restore-shuts-links-without-iat](restore-shuts-links-without-iat.md) | After a restore, no link without `iat` opened | fixed | [K26](K26-spent-link-opens-after-restore.md) was open again |
 | [restore-strands-no-issuer-students](restore-strands-no-issuer-students.md) | A restore gave the places of a platform with no issuer to an issuer that was tried once | fixed | none |
 | [restore-supersedes-lone-device](restore-supersedes-lone-device.md) | A restored place superseded the only device that was playing | fixed | a ticket may be up to 66 ms ahead of the clock |
-| [restore-under-fast-clock-shuts-links](restore-under-fast-clock-shuts-links.md) | A restore under fast clocks shut every new link | fixed | [K26](K26-spent-link-opens-after-restore.md) is open again |
+| [restore-under-fast-clock-shuts-links](restore-under-fast-clock-shuts-links.md) | A restore under fast clocks shut every new link | fixed | [K26](K26-spent-link-opens-after-restore.md) was open again |
 | [restore-undoes-sign-out](restore-undoes-sign-out.md) | Recovering a lost machine undid later sign-outs | fixed | format: 0.5.0 refuses a ledger that has a sign-out. `sign-out` fails, after its work in the store, if it cannot read or write the ledger |
 | [restored-skips-binned-lecture](restored-skips-binned-lecture.md) | `lectures restored` forgot the closings of a lecture that the backup had as removed | fixed | none |
+| [restored-trusts-lagging-read](restored-trusts-lagging-read.md) | `lectures restored` reopened a closed lecture if one read lagged | fixed | the command writes each closed lecture's description once more, a byte longer |
 | [restored-upload-makes-twin-and-loses-original](restored-upload-makes-twin-and-loses-original.md) | A restored upload became a second lecture, whose removal took the first one's original | fixed | `lectures remove` of an uploaded lecture lists the library; no original is deleted while a description is unreadable |
 | [result-opens-other-language](result-opens-other-language.md) | A Spanish result opened with English captions | fixed | none |
 | [result-overrides-chosen-captions](result-overrides-chosen-captions.md) | A search's result overrode the chosen captions | fixed | an optional parameter `language` of `/moments` |
 | [resume-in-full-cluster-asks-larger-picture](resume-in-full-cluster-asks-larger-picture.md) | On a full link, a student who pauses for a moment cannot resume, as the player insists on a larger picture | fixed | such a resume takes one more request, 110 ms later |
 | [resumed-download-joins-two-files](resumed-download-joins-two-files.md) | A download that was resumed after a new chapter was corrupt | fixed | none of its own |
-| [resumed-download-mixes-copies](resumed-download-mixes-copies.md) | A resumed download joined two files | fixed | links from before the upgrade get 410, as do those that pass between an old edge and a new one |
+| [resumed-download-mixes-copies](resumed-download-mixes-copies.md) | A resumed download joined two files | fixed | an old edge gives 410 for a new one's links, and [one from before the upgrade](upgrade-voids-download-links.md) resumes only with `If-Range` |
 | [resumed-upload-joins-two-files](resumed-upload-joins-two-files.md) | A resumed upload joined two files | fixed | a page that resumes reads the stored parts once, as does the studio |
 | [retention-outlives-its-setting](retention-outlives-its-setting.md) | A corrected retention period stayed in force, and defeated `restore` | fixed | none |
 | [retired-edge-ends-lecture](retired-edge-ends-lecture.md) | A proxy's 404 for a retired edge ended the lecture | fixed | none |
 | [retired-key-comes-back](retired-key-comes-back.md) | A retired key came back when two commands ran at once | fixed | none |
 | [retired-node-undoes-restore](retired-node-undoes-restore.md) | A retired node that was seated again undid a restore | fixed | a restore into the backup's own store writes twice for each missing position |
+| [retried-pause-outranks-later-pause](retried-pause-outranks-later-pause.md) | After an outage of the store, a paused phone's retry outranked a laptop that played later | fixed | two more writes for the first place's save when another place's clock was ahead. If that happens in the last 5 s before a pause, the two may later be listed in the wrong order behind the first |
+| [retried-pause-revives-place](retried-pause-revives-place.md) | After an outage of the store, a paused tab's retry brought back a replaced place | fixed | one more write for a save that replaces or pushes out a place, and an entry of 45 bytes for 30 days, also in backups. One more read for a pause whose viewing has no place |
 | [return-from-hls-stops-lecture](return-from-hls-stops-lecture.md) | In a full cluster, the return from HLS stopped a lecture | fixed | a return from HLS takes a stream for one more round trip |
 | [return-from-hls-unmutes](return-from-hls-unmutes.md) | The return from HLS unmuted a lecture, and dropped its speed | fixed | none |
 | [returned-edge-routes-to-dead](returned-edge-routes-to-dead.md) | An edge that returned routed students to dead edges for 4 s | fixed | a director that was cut off together with some edges gives the others a partial map as they return, as 3915fcf did |
@@ -630,10 +671,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [same-name-behind-proxy](same-name-behind-proxy.md) | Behind a proxy, a second edge of one name was let in | fixed | a new field in a node's hello. A node that returns within 1 s of a silent death joins 2 s later |
 | [save-here-loses-stream](save-here-loses-stream.md) | "Save it here" threw a playing viewer off a full cluster | fixed | none |
 | [scc-non-drop-drifts](scc-non-drop-drifts.md) | SCC captions with non-drop timecode ran 3.6 s an hour early | fixed | captions that were stored before keep their times until they are added again |
+| [scrolling-in-pause-gives-up-place](scrolling-in-pause-gives-up-place.md) | A paused student who scrolls down the course's page loses their place on the edge | fixed | up to seven paused frames of a student stay connected out of sight |
 | [search-confuses-long-words](search-confuses-long-words.md) | The search took long words for each other | fixed | none of its own |
+| [search-finds-scattered-characters](search-finds-scattered-characters.md) | Search found the scattered characters of a Thai or Chinese word | fixed | the index of such captions also holds each pair of characters |
 | [search-finds-words-not-spoken](search-finds-words-not-spoken.md) | The search found words that were not spoken | fixed | at worst a search scans the stored words of the lectures that its token opens |
 | [search-gives-three-of-five-moments](search-gives-three-of-five-moments.md) | The search gave three moments where five are promised | fixed | a lecture's tracks are each searched |
 | [search-gives-too-few-moments](search-gives-too-few-moments.md) | The search gave three of a word's five moments | fixed | none of its own |
+| [search-keeps-replaced-recordings-length](search-keeps-replaced-recordings-length.md) | Search went by the length of a recording that had been replaced | fixed | none |
 | [search-misses-nearby-words](search-misses-nearby-words.md) | The search missed one pair of nearby words in four | fixed | none of its own |
 | [search-misses-words-at-apostrophes](search-misses-words-at-apostrophes.md) | The search missed words at apostrophes | fixed | none |
 | [search-misses-words-in-close-cues](search-misses-words-in-close-cues.md) | The search missed words that were two cues apart | fixed | a larger index: see [the search's design](../caption-search.md) |
@@ -648,6 +692,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-106592](seed-106592.md) | A new run was braked by the last one's holds | fixed | none |
 | [seed-1101902](seed-1101902.md) | A refusal on a kept connection comes late | fixed | none |
 | [seed-1201341](seed-1201341.md) | A player leaves an edge that has just woken and admitted it | fixed | none |
+| [seed-1402757](seed-1402757.md) | A newcomer who acts three times in 32 ms is refused for slots | fixed | none |
+| [seed-1408202](seed-1408202.md) | A seek is late when its edge dies while another is frozen | fixed | a crowded edge takes a few more seeks |
 | [seed-1582](seed-1582.md) | A recovery was braked by holds for another step back | fixed | none |
 | [seed-305122](seed-305122.md) | A player took back the place that it had saved for an interruption | fixed | none |
 | [seed-305371](seed-305371.md) | A viewer who had come with patience was not told that their stream's server had failed | fixed | none |
@@ -684,9 +730,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [sigterm-hangs-on-hung-library](sigterm-hangs-on-hung-library.md) | A stream server with a hung file did not exit on SIGTERM | fixed | none |
 | [silent-after-edge-dies](silent-after-edge-dies.md) | A lecture played in silence once the edge that served the page had died | fixed | every page with the player has an audio context, and fetches the script for sound |
 | [six-uploads-block-teachers-page](six-uploads-block-teachers-page.md) | Six uploads blocked the teacher's page | fixed | none |
+| [size-takes-one-edge](size-takes-one-edge.md) | `sim --size` counted streams as if one edge held everybody | fixed | sizing simulates twice |
 | [sized-cluster-refuses-its-trace](sized-cluster-refuses-its-trace.md) | A cluster built as `sim --size` said refused students of the same trace | fixed | it asks for more edges |
 | [skip-under-trim-erases-place](skip-under-trim-erases-place.md) | A skip before Play erased a place that a trim had cut off | fixed | none |
 | [skip-while-refused-erases-place](skip-while-refused-erases-place.md) | A skip during a refused start erased the student's place | fixed | none |
+| [sleeping-laptop-undoes-erasure](sleeping-laptop-undoes-erasure.md) | A laptop that slept through an erasure stored the old place again | fixed | none |
 | [sleeping-links-refuse-start](sleeping-links-refuse-start.md) | One stalled server has a start refused, as the other distant servers' links are asleep | fixed | none |
 | [slow-captions-block-others-trims](slow-captions-block-others-trims.md) | One course's caption file held up every other course's trims | fixed | as many caption files are converted at once as there are courses that send one |
 | [slow-clock-edge-ends-lecture](slow-clock-edge-ends-lecture.md) | One edge with a slow clock ended a lecture | fixed | a request for a removed lecture goes to up to seven edges |
@@ -707,12 +755,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [split-last-chunk-aborts-studio](split-last-chunk-aborts-studio.md) | A valid chunked request that arrived in pieces aborted the studio | fixed | none |
 | [stale-heir-loses-saves](stale-heir-loses-saves.md) | The handover at an orderly stop could lose acknowledged saves | fixed | none |
 | [stale-read-deletes-lecture](stale-read-deletes-lecture.md) | One stale read made ingest delete what it had just published | fixed | after some rare failures unused files stay in the bucket |
+| [stall-without-director-closes-node](stall-without-director-closes-node.md) | With no director, room that a node gives up at a stall does not come back | fixed | if a full cluster has no director for over 10 s after a node's stall, that node's newcomers can take its part of the reserve for a zone, as in 0.5.0 |
 | [start-before-release](start-before-release.md) | `/start` answered before the release | fixed | Protocol: it now gives 403 with `Retry-After`. |
 | [start-in-lag-keeps-lecture-open](start-in-lag-keeps-lecture-open.md) | A read that lagged during a listing was never repeated | fixed | after a start a node lists the bucket twice, and reads up to 200 descriptions 11 times in half an hour |
 | [stats-etcd-tls](stats-etcd-tls.md) | `convoy stats` always failed with an encrypted etcd | fixed | none |
 | [status-alarms-after-install](status-alarms-after-install.md) | The installation's last check showed false TROUBLE lines | fixed | one more report to the director at each change of a node's condition |
 | [status-blind-to-volume-outage](status-blind-to-volume-outage.md) | `convoy status` showed no trouble while the bucket gave no object | fixed | three more reads for each scan while `changed` is damaged |
 | [status-silent-without-store](status-silent-without-store.md) | `convoy status` showed no trouble while no edge reached the store | fixed | none |
+| [steering-passes-stated-limit](steering-passes-stated-limit.md) | Streams ran faster than the manual's 4.5% | fixed | at speeds of 1.25, 1.75 and 2, streams meet up to 5% later. Normal speed is unchanged |
 | [step-after-refusal-undoes-seek](step-after-refusal-undoes-seek.md) | After a final refusal, a step by one frame undoes the seek before it | fixed | none |
 | [still-slides-refused](still-slides-refused.md) | A capture of still slides in Matroska was refused as undecodable | fixed | the warning for a still picture that cannot be decoded names only its first second |
 | [stopped-copy-refuses-replaced-lecture](stopped-copy-refuses-replaced-lecture.md) | A copy that stopped in an upload refused that lecture once it was replaced | fixed | two more requests for each copied lecture |
@@ -738,6 +788,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [take-over-opens-scheduled-lecture](take-over-opens-scheduled-lecture.md) | A take-over opened a lecture that was scheduled for later | fixed | none |
 | [take-over-skips-shared-lectures](take-over-skips-shared-lectures.md) | A take-over skipped lectures that the new course already borrowed | fixed | none |
 | [taken-offer-drops-paused-place](taken-offer-drops-paused-place.md) | Taking an offer in a pause left no way back | fixed | one save |
+| [taking-offer-in-full-cluster-stops-lecture](taking-offer-in-full-cluster-stops-lecture.md) | In a full cluster, "Continue from 20:01" ends a playing student's stream and gives their place away | fixed | none |
 | [teacher-signed-in-again-after-sign-out](teacher-signed-in-again-after-sign-out.md) | A teacher's tab signed itself in again after Sign out | fixed | none |
 | [ten-channels-refused](ten-channels-refused.md) | A WAV file with ten channels was refused | fixed | none |
 | [throttled-rereads-never-end](throttled-rereads-never-end.md) | A node asked a throttling store for the same descriptions with no end | fixed | a repeated read that fails raises no alarm while others are answered |
@@ -760,6 +811,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ttml-ruby-joins-the-text](ttml-ruby-joins-the-text.md) | TTML's ruby readings became part of the sentence | fixed | none |
 | [turned-away-edge-serves](turned-away-edge-serves.md) | An edge that was turned away served by its old map | fixed | none |
 | [turned-away-late-still-serves](turned-away-late-still-serves.md) | An edge that was turned away after it had a map served on | fixed | none |
+| [tus-head-rewrites-metadata](tus-head-rewrites-metadata.md) | A tus `HEAD` did not give back the client's metadata | fixed | one more field in an upload's record |
 | [twin-studios-never-convert](twin-studios-never-convert.md) | Two studios with one name took each other's job for ever | fixed | none |
 | [two-damaged-logs-lose-a-save](two-damaged-logs-lose-a-save.md) | Damage to two write-ahead logs went unnoticed | fixed | a second small synced write in each commit, a log that is read twice at a start, and a file `RECEIPT` in the data folder |
 | [two-directors-one-name](two-directors-one-name.md) | Two directors with one name were both elected | fixed | the election's value in etcd changes |
@@ -769,6 +821,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [two-saves-get-tickets-for-ever](two-saves-get-tickets-for-ever.md) | Two claims in flight got tickets for ever | fixed | none |
 | [typed-chapters-dropped](typed-chapters-dropped.md) | Typed chapters were dropped | fixed | none |
 | [unbooked-seeks-stall-playing-viewers](unbooked-seeks-stall-playing-viewers.md) | One student's seeks without a lead-in overfill the link | fixed | A seek with `"lead_in":false` can be refused for the link, like any other. The lead-ins of victims and of switches down now count as debt, so starts and seeks wait behind them. See also [the share](one-students-seeks-refuse-others.md) |
+| [unchanged-captions-conflict](unchanged-captions-conflict.md) | A colleague's other edit keeps an open editor from replacing captions | fixed | a new field in a teacher's description |
 | [undrain-forgotten-after-a-day](undrain-forgotten-after-a-day.md) | A node that was away for over a day came back drained | fixed | a dead node that may have missed an undrain stays in `status` until it returns or is drained |
 | [unfinished-upload-published](unfinished-upload-published.md) | An upload that was never completed was published | fixed | one more request for each uploaded file |
 | [unlike-a-video-element](unlike-a-video-element.md) | `play()`, `playbackRate` and `pause` were not as for a video | fixed | none |
@@ -782,6 +835,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [unready-server-counts-as-reserve](unready-server-counts-as-reserve.md) | A stream server that had lost its library still counted as the reserve | fixed | none |
 | [unsignable-launch-ends-edge](unsignable-launch-ends-edge.md) | A launch that could not be signed ended the edge | fixed | none |
 | [up-after-drain](up-after-drain.md) | `convoy up` could not start after a drain | fixed | none |
+| [upgrade-ends-open-lecture](upgrade-ends-open-lecture.md) | After an upgrade, a student's own launch ended her open lecture | fixed | none |
 | [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | fixed | After a handover or a recovery, a player sends up to four more reports |
 | [upgrade-replaces-unedited-config](upgrade-replaces-unedited-config.md) | An upgrade replaced a config that had never been edited | fixed | new settings' comments reach only `/usr/share/convoy/convoy.toml` |
 | [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |

@@ -10,6 +10,6 @@ An independent tester (a model) found it. A search for 数学 or สมการ
 **Fix.** A sought run of such characters must stand in a row. A space, a mark or the end of one cue may divide it, in the transcript's box too.
 
 **The first fix caused two bugs**, which another tester found. It missed a word that a line or a cue divided (`search-misses-wrapped-words`).
-And the index knew only single characters, so a search read most of a course: 0.7 s for five characters in 100 hours, and over 30 s for 300, while all other searches waited (`one-search-holds-all-others`). The index now holds pairs.
+And the index knew only single characters, so a search read most of a course: 0.7 s for five characters in 100 hours, and over 30 s for 300, while all other searches waited (`one-search-holds-all-others`). The index now holds pairs. The tester's worst search, of one common character repeated, still held others for 650 ms on busy cores.
 
 **Test.** `CaptionIndexTest.TheCharactersOfAWordWithoutSpacesMustBeInARow`, `SuchAWordMayBeDividedByALineOrACue` and `Sought.AsksTheIndexForEachPairOfCharactersOnce`.
