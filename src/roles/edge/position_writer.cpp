@@ -173,7 +173,7 @@ void PositionWriter::revise_list(Time now) {
 }
 
 bool PositionWriter::exchange_notes(Time now, const PositionRecord& record,
-                                    PositionStore::Callback resume) {
+                                    const PositionStore::Callback& resume) {
   const Places stored = record.shown();
   const std::optional<Places> next = with_save(now, record);
   if (!next) return false;

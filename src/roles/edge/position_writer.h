@@ -55,7 +55,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   void judge_update(Time now);
   void revise_list(Time now);
   // As Revising::Prepare. It reads the viewing's own note, and writes that of a place that leaves.
-  bool exchange_notes(Time now, const PositionRecord& record, PositionStore::Callback resume);
+  bool exchange_notes(Time now, const PositionRecord& record,
+                      const PositionStore::Callback& resume);
   void answer(Time now);
   void finish(Time now, const wire::EdgeMessage& answer);
   // Keeps the answer and goes on, or says `no_quorum`.

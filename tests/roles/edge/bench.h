@@ -33,7 +33,7 @@ class FakeStore : public PositionStore {
 
   void submit(Time now, Request request, Callback done) override {
     urgency = request.urgency;
-    if (request.note_of != 0) return answer_for_note(request, std::move(done));
+    if (request.note_of != 0) return answer_for_note(request, done);
     answer(request.key, request.written, request.read_by.value_or(now + gives_up_after) - now,
            std::move(done));
   }
@@ -69,7 +69,7 @@ class FakeStore : public PositionStore {
     if (written) merge_into(records[key], *written);
     return records[key];
   }
-  void answer_for_note(const Request& request, Callback done) {
+  void answer_for_note(const Request& request, const Callback& done) {
     ++operations[request.key];
     if (!quorum || !takes_notes || latency > gives_up_after)
       return host_.post(gives_up_after, [done](Time now) { done(now, {}); });
