@@ -77,9 +77,9 @@ class EdgeDirectory {
     return wire::EdgeHealth::kUnknown;
   }
   // Has every edge told. False if that cannot be done just now.
-  virtual bool claim(const PassClaim& /*claim*/) const { return false; }
+  virtual bool claim(const PassClaim& /*claim*/) { return false; }
   // Those heard since the last call. None are kept for an edge that has stopped asking.
-  virtual std::vector<PassClaim> take_claims(Time /*now*/) const { return {}; }
+  virtual std::vector<PassClaim> take_claims(Time /*now*/) { return {}; }
   // Before the first map, a route to this edge alone.
   virtual wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const = 0;
   // The edge where a stream at `position` belongs, if that is another and has room for it.

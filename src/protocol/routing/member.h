@@ -93,8 +93,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
                                             Time since) const override {
     return witnesses_.health_of(now, edge, since);
   }
-  bool claim(const PassClaim& claim) const override { return joined_ && claims_.add(claim); }
-  std::vector<PassClaim> take_claims(Time now) const override { return claims_.take(now); }
+  bool claim(const PassClaim& claim) override { return joined_ && claims_.add(claim); }
+  std::vector<PassClaim> take_claims(Time now) override { return claims_.take(now); }
   wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const override;
   std::optional<Address> better_edge(Time now, const RouteKey& group, Frame lecture_frames,
                                      double position) const override;
@@ -169,7 +169,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   MemberConfig config_;
   LoadSource source_;
   EditionExchange editions_;
-  mutable ClaimExchange claims_;
+  ClaimExchange claims_;
   EditionInquiry inquiry_{network_};
   Time inquiry_ends_{};
   Questions questions_{*this};

@@ -29,7 +29,7 @@ bool is_final(RefusalReason reason) {
 
 }  // namespace
 
-Connections::Connections(Network& network, PositionStore& store, const EdgeDirectory& directory,
+Connections::Connections(Network& network, PositionStore& store, EdgeDirectory& directory,
                          const Library& library, const EdgeSettings& settings, std::uint32_t seed)
     : network_(network),
       directory_(directory),

@@ -18,7 +18,7 @@ namespace convoy {
 // rest.
 class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
  public:
-  Connections(Network& network, PositionStore& store, const EdgeDirectory& directory,
+  Connections(Network& network, PositionStore& store, EdgeDirectory& directory,
               const Library& library, const EdgeSettings& settings, std::uint32_t seed);
 
   EdgeStats stats() const;
@@ -91,7 +91,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   bool check_connection(Time now, Viewer& viewer);
 
   Network& network_;
-  const EdgeDirectory& directory_;
+  EdgeDirectory& directory_;
   const Library& library_;
   Random random_;
   EdgeStats stats_;

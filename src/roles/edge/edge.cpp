@@ -8,8 +8,8 @@
 
 namespace convoy {
 
-Edge::Edge(Network& network, PositionStore& store, const EdgeDirectory& directory,
-           const Library& library, const EdgeSettings& settings, std::uint32_t seed)
+Edge::Edge(Network& network, PositionStore& store, EdgeDirectory& directory, const Library& library,
+           const EdgeSettings& settings, std::uint32_t seed)
     : directory_(directory),
       connections_(
           std::make_unique<Connections>(network, store, directory, library, settings, seed)) {

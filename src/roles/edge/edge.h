@@ -38,8 +38,8 @@ class Edge : public ViewerLinkHandler, public Actor {
  public:
   // Throws std::invalid_argument for bad planner settings. `seed` must differ between processes,
   // as stream ids come from it.
-  Edge(Network& network, PositionStore& store, const EdgeDirectory& directory,
-       const Library& library, const EdgeSettings& settings, std::uint32_t seed);
+  Edge(Network& network, PositionStore& store, EdgeDirectory& directory, const Library& library,
+       const EdgeSettings& settings, std::uint32_t seed);
   ~Edge() override;
 
   EdgeStats stats() const;

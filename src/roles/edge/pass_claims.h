@@ -12,7 +12,7 @@ namespace convoy {
 // the pass afterwards, if the reserve is in use. The other edges then give it up or claim it back.
 class PassClaims {
  public:
-  PassClaims(const Network& network, const EdgeDirectory& directory)
+  PassClaims(const Network& network, EdgeDirectory& directory)
       : network_(network), directory_(directory) {}
 
   // `from` is when the viewer's frames or wait begin. Another edge may rightly feed them till then.
@@ -32,7 +32,7 @@ class PassClaims {
   bool in_reach(const Viewer& viewer) const;
 
   const Network& network_;
-  const EdgeDirectory& directory_;
+  EdgeDirectory& directory_;
   bool reserve_in_use_ = false;
   bool can_claim_ = true;                               // Until one is turned down in this round.
   std::unordered_map<std::uint64_t, PassClaim> heard_;  // The best for each pass, in this round.
