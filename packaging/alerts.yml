@@ -20,7 +20,7 @@ groups:
         # still has that shard. The last clause notices one that has been silent for longer.
         expr: >-
           absent(convoy_serving == 1)
-          or count_values("shard", convoy_shard > 0 and convoy_serving == 1) < 2
+          or count_values("shard", convoy_shard > 0 and convoy_serving == 1 unless convoy_newcomer == 1) < 2
           or count_values("shard", convoy_shard and convoy_serving == 1 and convoy_voters == 5) < 3
           or (count_values("shard", last_over_time(convoy_shard[1d]) > 0
                 unless last_over_time(convoy_shard[1d]) > scalar(max(convoy_shards and convoy_serving == 1)))

@@ -92,6 +92,34 @@ tests:
           - {labels: '{alertname="ConvoyViewersGetNothing"}', value: 1}
           - {labels: '{alertname="ConvoyProxyFails"}', value: 1}
 
+  - name: A shard that is still growing needs two of its old replicas
+    interval: 1m
+    input_series:
+      - {series: 'convoy_shard{node="a"}', values: 1x60}
+      - {series: 'convoy_voters{node="a"}', values: 5x60}
+      - {series: 'convoy_newcomer{node="a"}', values: 0x60}
+      - {series: 'convoy_serving{node="a"}', values: 1x60}
+      - {series: 'convoy_shard{node="b"}', values: 1x60}
+      - {series: 'convoy_voters{node="b"}', values: 5x60}
+      - {series: 'convoy_newcomer{node="b"}', values: 0x60}
+      - {series: 'convoy_serving{node="b"}', values: 1x20 0x40}
+      - {series: 'convoy_shard{node="c"}', values: 1x60}
+      - {series: 'convoy_voters{node="c"}', values: 5x60}
+      - {series: 'convoy_newcomer{node="c"}', values: 1x60}
+      - {series: 'convoy_serving{node="c"}', values: 1x60}
+      - {series: 'convoy_shard{node="d"}', values: 1x60}
+      - {series: 'convoy_voters{node="d"}', values: 5x60}
+      - {series: 'convoy_newcomer{node="d"}', values: 1x60}
+      - {series: 'convoy_serving{node="d"}', values: 1x60}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="ConvoyShardWithoutQuorum"}[19m])
+        eval_time: 19m
+        exp_samples: []
+      - expr: sum by (shard) (ALERTS{alertstate="firing", alertname="ConvoyShardWithoutQuorum"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{shard="1"}', value: 1}
+
   - name: A shard that the store no longer has is not missed
     interval: 1m
     input_series:

@@ -35,6 +35,7 @@ class StoreService final : public Service {
     condition.shard = stats.shard;
     condition.shards = stats.shards;
     condition.voters = stats.voters;
+    condition.newcomer = stats.newcomer;
   }
 
   // The shortest drain is enough to tell the director why it goes, and for a peer to copy it.
@@ -56,6 +57,8 @@ class StoreService final : public Service {
     out.gauge("shard", stats.shard, "The replica's shard, from 1, or 0 if it is in none");
     out.gauge("shards", stats.shards, "How many shards its store has");
     out.gauge("voters", stats.voters, "How many replicas vote in that shard");
+    out.gauge("newcomer", stats.newcomer ? 1 : 0,
+              "1 if `grow` has given it a vote, and a quorum still needs two of the old replicas");
     out.gauge("files_checked", stats.files_checked ? 1 : 0,
               "1 if it has read all its positions since it started");
     out.gauge("layout_number", stats.layout_number, "The shard layout in force");

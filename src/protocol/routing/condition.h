@@ -22,6 +22,7 @@ struct Condition {
   // Whether its library has an ingested lecture. Absent if it has no library, or does not say.
   std::optional<bool> has_lectures;
   std::uint32_t voters = 0;  // For a replica: how many its shard has.
+  bool newcomer = false;     // Its shard is growing, and also needs a majority of the others.
 
   bool operator==(const Condition&) const = default;
 };

@@ -398,6 +398,7 @@ void Member::send(control::ToDirector& message) {
     condition.set_shard(config_.condition->shard);
     condition.set_shards(config_.condition->shards);
     condition.set_voters(config_.condition->voters);
+    condition.set_newcomer(config_.condition->newcomer);
   }
   network_.send(link_, Encoding::kBinary, make_bytes(message.SerializeAsString()));
 }

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint32_t kMostShards = 1000;
 constexpr std::uint32_t kShardBits = 64;
+constexpr std::uint32_t kQuorumOfThree = 2;  // No larger shard can grow.
 constexpr Duration kReportOverdue = control::kBeatInterval * 5 / 2;
 
 }  // namespace
@@ -77,7 +78,10 @@ std::vector<Health::Shard> Health::shards(Time now) const {
     if (condition->shard == 0 || condition->shard > shards.size()) continue;
     Shard& shard = shards[condition->shard - 1];
     shard.quorum = std::max(shard.quorum, condition->voters / 2 + 1);
-    if (serves(now, node)) shard.serving.push_back(&node);
+    if (condition->newcomer) shard.old_quorum = kQuorumOfThree;
+    if (!serves(now, node)) continue;
+    shard.serving.push_back(&node);
+    if (!condition->newcomer) shard.old_serving.push_back(&node);
   }
   return shards;
 }
@@ -94,7 +98,12 @@ void Health::add_shard_troubles(Time now, std::vector<std::string>& troubles) co
   for (std::uint32_t shard = 1; shard <= all.size(); ++shard) {
     const std::size_t serving = all[shard - 1].serving.size();
     if (serving >= all[shard - 1].quorum) {
-      if (reached && shard <= kShardBits && (*reached >> (shard - 1) & 1) == 0) {
+      if (all[shard - 1].old_serving.size() < all[shard - 1].old_quorum) {
+        troubles.push_back(fmt::format(
+            "Shard {} has no quorum of the replicas that it had before `grow`: its places are not "
+            "being saved.",
+            shard));
+      } else if (reached && shard <= kShardBits && (*reached >> (shard - 1) & 1) == 0) {
         troubles.push_back(
             fmt::format("No edge reaches shard {}: its places are not being saved.", shard));
       }

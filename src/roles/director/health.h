@@ -13,6 +13,9 @@ class Health {
   struct Shard {
     std::uint32_t quorum = 2;
     std::vector<const Roster::Entry*> serving;
+    // While it grows: those of `serving` that it had before, of which a quorum needs so many too.
+    std::uint32_t old_quorum = 0;
+    std::vector<const Roster::Entry*> old_serving;
   };
 
   explicit Health(const Roster& roster) : roster_(roster) {}

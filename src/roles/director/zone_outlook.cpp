@@ -37,16 +37,25 @@ struct Survey {
     return need;
   }
 
+  Need replicas(std::string what, std::uint32_t quorum,
+                const std::vector<const Roster::Entry*>& serving) const {
+    Need need{"store", std::move(what), static_cast<double>(quorum)};
+    for (const Roster::Entry* replica : serving) add(need, replica->info.zone, 1);
+    return need;
+  }
+
   void add_shards(std::vector<Need>& needs) const {
     if (shards.empty()) {
       needs.push_back(
           {.of = "store", .what = "Store replicas", .perhaps = 1, .doubt = "none reports a shard"});
     }
     for (std::size_t index = 0; index < shards.size(); ++index) {
-      Need need{"store", fmt::format("Replicas of shard {}", index + 1),
-                static_cast<double>(shards[index].quorum)};
-      for (const Roster::Entry* replica : shards[index].serving) add(need, replica->info.zone, 1);
-      needs.push_back(std::move(need));
+      const Health::Shard& shard = shards[index];
+      const Need all =
+          replicas(fmt::format("Replicas of shard {}", index + 1), shard.quorum, shard.serving);
+      const Need old = replicas(fmt::format("Replicas of shard {} from before `grow`", index + 1),
+                                shard.old_quorum, shard.old_serving);
+      needs.push_back(old.verdict() > all.verdict() ? old : all);
     }
   }
 

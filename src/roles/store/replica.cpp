@@ -49,6 +49,7 @@ ReplicaStats Replica::stats() const {
   if (seat && !layout().is_joining(*seat) && layout().at(*seat).role != Role::kLearner) {
     stats.shard = seat->shard + 1;
     stats.voters = voters_of(layout().shard_of(*seat)).count();
+    stats.newcomer = layout().at(*seat).role == Role::kNewcomer;
   }
   stats.files_checked = seat_ && files_checked_;
   stats.shards = layout().shards.size();

@@ -21,6 +21,7 @@ struct ReplicaStats {
   std::uint32_t shard = 0;  // From 1. 0 if it votes in none.
   std::uint32_t shards = 0;
   std::uint32_t voters = 0;  // In its shard.
+  bool newcomer = false;     // As Role has it.
   bool files_checked = false;
   // Counted since the process started.
   std::uint64_t reads = 0;

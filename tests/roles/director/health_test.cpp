@@ -184,6 +184,19 @@ TEST_F(ClusterHealth, TwoReplicasOfFiveAreNoQuorum) {
   EXPECT_THAT(after(3s, "troubles").at(0), HasSubstr("Shard 2 has no quorum, with 2"));
 }
 
+TEST_F(ClusterHealth, AGrowingShardNeedsTwoOfItsOldReplicas) {
+  for (const char* name : {"r6", "r7"}) {
+    plane.start(name);
+    plane.node(name).condition = plane.node("r3").condition;
+    plane.node(name).condition.newcomer = true;
+  }
+  for (const char* name : {"r3", "r4", "r5", "r6", "r7"}) plane.node(name).condition.voters = 5;
+  plane.kill("r3");
+  EXPECT_THAT(after(3s, "troubles"), ElementsAre("Down: r3."));
+  plane.kill("r4");
+  EXPECT_THAT(after(3s, "troubles").at(0), HasSubstr("Shard 2 has no quorum of the replicas"));
+}
+
 TEST_F(ClusterHealth, AShardThatNoEdgeReachesIsTrouble) {
   plane.node("e0").shards_reached = plane.node("e1").shards_reached = 0b01;
   EXPECT_THAT(after(3s, "troubles"), ElementsAre(HasSubstr("No edge reaches shard 2")));

@@ -68,6 +68,15 @@ TEST_F(ThreeZones, AReplicaThatIsDownLeavesItsShardToTheOtherZones) {
   EXPECT_THAT(findings(), ElementsAre("z1 Replicas of shard 1: 3 needed, 2 left."));
 }
 
+TEST_F(ThreeZones, AShardThatIsStillGrowingNeedsTwoOfItsOldReplicas) {
+  for (const char* name : {"r3", "r4"}) plane.node(name).condition.newcomer = true;
+  EXPECT_THAT(findings(), IsEmpty());
+  plane.kill("r0");
+  EXPECT_THAT(findings(),
+              ElementsAre("z1 Replicas of shard 1: 3 needed, 2 left.",
+                          "z2 Replicas of shard 1 from before `grow`: 2 needed, 1 left."));
+}
+
 TEST_F(ThreeZones, TheLastDirectorAndASilentEtcdAreNamed) {
   for (const char* name : {"d0", "d1"}) plane.kill(name);
   EXPECT_THAT(findings(), ElementsAre("z2 Directors: 1 needed, 0 left."));

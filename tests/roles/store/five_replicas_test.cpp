@@ -430,6 +430,17 @@ TEST(Growing, WaitsForAReplicaThatIsAwayAsItsConfigMayNameOnlyThree) {
   EXPECT_TRUE(shard.run(kGrowth).success);
 }
 
+TEST(Growing, NewcomersSaySoUntilItHasEnded) {
+  Shard shard(3);
+  shard.stop({"c0"});
+  EXPECT_FALSE(shard.run(kGrowth).success);
+  EXPECT_FALSE(shard.node("a0").stats().newcomer);
+  EXPECT_TRUE(shard.node("d0").stats().newcomer);
+  shard.start({"c0"});
+  EXPECT_TRUE(shard.run(kGrowth).success);
+  EXPECT_TRUE(shard.run_until([&] { return !shard.node("d0").stats().newcomer; }));
+}
+
 TEST(Growing, AConfigThatNamesFiveTooEarlyStopsNoShardOfThreeWhileASpareAnswers) {
   Shard shard(3);
   shard.stop(kFive);
