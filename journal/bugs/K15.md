@@ -18,6 +18,6 @@ Found by the overload benchmark. `edge-link-stated-kill` with 128-byte frames ha
 
 None of these had a late start. At 30 Mbit/s four cores starved the generator, and 3915fcf had more late starts than fe8a7c3, so the 158 that we once saw were probably the generator's. That size has not run since the fix.
 
-**A lead.** A waiting crowd's retries are still not booked. In one of eight simulated shapes, two edges of 4 Mbit/s with 450 students, a victim then waited 10 s for a place. It did not without this fix, and I did not trace it.
+**A lead.** A waiting crowd's retries are still not booked. In one of eight simulated shapes, two edges of 4 Mbit/s with 450 students, a victim then waited 10 s for a place. It did not without this fix. [It has been traced since](waiting-crowd-delays-victims.md).
 
 **Test.** `AdmittingOnAStatedLink.VictimsLeaveRoomForTheHandshakesOfTheRest` fails without the fix. The simulated link loses nothing, so no scenario shows the harm.

@@ -18,4 +18,4 @@ Found by the overload benchmark. It takes seconds to settle, and a lone edge kee
 So the promise still broke, and every hiccup would let viewers go. A halved link that was three quarters full overflows a queue of 100 ms in 0.2 s, before a second rise can be seen.
 Withholding frames from the newest could start no sooner. The core was not tried.
 
-**Test.** `KnownBug.AHalvedLinkOrCoreCostsThoseWhoStayTheRate` is expected to fail.
+**Test.** `KnownBug.AHalvedLinkOrCoreCostsThoseWhoStayTheRate` is expected to fail. [Other tests](capacity-that-vanishes.md) show that it costs only time, and heals.

@@ -15,4 +15,4 @@ The first draft did not wait for that loss. It settled in time, but a node with 
 **Not done.** Standbys still follow every new route, and their handshakes are not booked. They take cores in a real cluster, but not from a simulated edge.
 Overfull shared cores (K42) and a mass of stops (K78) were not run again, and have no test.
 
-**Test.** `KnownBug.CollapsedEdgesHaveNotSettledAfterFifteenSeconds` is expected to fail. `Shortage.CollapsedEdgesDoNotKeepTakingEverybodyBack` holds what was gained. `Room.ShedsWhenTurnAfterTurnIsTooLongButNotForStallsOfItsMachine` guards against the fix itself.
+**Test.** `KnownBug.CollapsedEdgesHaveNotSettledAfterFifteenSeconds` is expected to fail. `Shortage.CollapsedEdgesDoNotKeepTakingEverybodyBack` holds what was gained. `Room.ShedsWhenTurnAfterTurnIsTooLongButNotForStallsOfItsMachine` guards against the fix itself. [Other tests](capacity-that-vanishes.md) show that it costs only time, and heals.

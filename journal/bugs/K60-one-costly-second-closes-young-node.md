@@ -11,4 +11,4 @@ Found by [the runs with stored video](../stored-video.md). A node that met a riv
 **Fix.** The price never stays more than a quarter above what the last seconds' work took, and the peak is valued at the present price. A core that stays slow stays dear, unlike with [clipped readings](../jammed-links.md#other-leftovers-of-admission).
 For about three seconds the node still refuses. Until cheaper readings come, it sees just what a slow core shows.
 
-**Test.** `Capacity.ReopensAYoungNodeSoonAfterOneCostlySecond` fails without the fix.
+**Test.** `Capacity.ReopensAYoungNodeSoonAfterOneCostlySecond` fails without the fix. `Capacity.KnownBugAYoungNodeRefusesJustAfterOneCostlySecond` shows what is left.

@@ -23,4 +23,7 @@ The first draft looked all the time, and moved streams that had spent their marg
 
 **What is left.** The last few in a queue can lose the rate in the one window that holds the move. The tester's script now passes with 1 violation, where it had 41 to 48. Three full classes at one moment are not parted wholly.
 
-**Test.** `KeyFrames.OfAClassThatIsHandedOverInStepWithAnother…`.
+A handover keeps its schedule, so until the streams have moved the last key frame waits for both classes', which is about a whole window's margin. Moving faster spends the same margin.
+Only parting the classes before the handover would avoid both, and the old edge does not know the new one's moments. That was not built.
+
+**Test.** `KeyFrames.OfAClassThatIsHandedOverInStepWithAnother…`. What is left has none.

@@ -1,6 +1,6 @@
 #include "roles/room/room.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -228,6 +228,17 @@ TEST(Room, KeepsVictimsFromOverfillingALinkThatAnotherProgramUsesSteadily) {
   link.carry(0.37);
   link.run(20s, 0.55);
   EXPECT_GT(link.load_of_half(Demand::kOwed), 1);
+}
+
+// Its gauges read what they do for a copy that would give way. Newcomers are kept out either way.
+TEST(Room, KnownBugTakesVictimsOnALinkThatAnotherProgramFillsFromItsStart) {
+  SharedLink link(0.2);
+  link.run(20s, 0.7);
+  EXPECT_GT(link.load_of_half(Demand::kNew), 1);
+  const double owed = link.load_of_half(Demand::kOwed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(owed, 1), "owed");
+  link.run(20s, 0);
+  EXPECT_LT(link.load_of_half(Demand::kNew), 1);
 }
 
 TEST(Room, TakesAStillSlideForNoWiderLink) {
