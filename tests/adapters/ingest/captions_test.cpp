@@ -258,10 +258,11 @@ TEST_F(CaptionsTest, ALongValueCostsNoMoreForEachElementThatInheritsIt) {
   const std::string value(2'000'000, 'a');
   std::string nest = "Café";
   std::string opening;
-  for (int depth = 0; depth < 200; ++depth) {
+  for (int depth = 0; depth < 1000; ++depth) {
     opening += "<span style='a'>";
     nest += "</span>";
   }
+  const std::string body = opening + nest + "</p>";
   const auto peak_kib = [] {
     rusage usage{};
     ::getrusage(RUSAGE_SELF, &usage);
@@ -270,9 +271,9 @@ TEST_F(CaptionsTest, ALongValueCostsNoMoreForEachElementThatInheritsIt) {
   const auto before = peak_kib();
   for (const std::string& start : {"<p begin='1s' xml:lang='" + value + "'>",
                                    "<style id='a' ruby='" + value + "'/><p begin='1s'>"}) {
-    EXPECT_THAT(stored(ttml("", start + opening + nest + "</p>")), HasSubstr("Café"));
+    EXPECT_THAT(stored(ttml("", start + body)), HasSubstr("Café"));
   }
-  EXPECT_LT(peak_kib() - before, 300 << 10);
+  EXPECT_LT(peak_kib() - before, 1000 << 10) << "a copy for each takes twice that";
 }
 
 TEST_F(CaptionsTest, ALongRunOfReturnsIsReadInOnePass) {
