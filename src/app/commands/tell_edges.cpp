@@ -53,7 +53,7 @@ Edges configured_edges(const Config& config) {
 
 // `node` is as the director describes it.
 Address door_of(const Config& config, const nlohmann::json& node) {
-  const Address door = door_of(node.at("admin_address"), node.at("address"));
+  Address door = door_of(node.at("admin_address"), node.at("address"));
   // A way through the proxy is never refused.
   if (door.find('/') == Address::npos) return door;
   const Edges edges = configured_edges(config);
