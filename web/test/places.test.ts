@@ -253,6 +253,8 @@ test("taking an offer in a pause keeps a place that another device had replaced"
   session.takeOffer(3000);
   await play(page, session);
   await assertKeeps(page, session, [left]);
+  const again = page.saves.filter(({ position }) => position === left).at(-1)!;
+  assert.equal(again.from, left, "an edge would take it for a retry");
 });
 
 test("a viewing that a closing stops saves its place", async (t) => {

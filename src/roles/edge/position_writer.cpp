@@ -267,11 +267,13 @@ bool PositionWriter::is_later_pause(Time now, const Places& stored) const {
 }
 
 // A retry has a new sequence and the same frame. So has a new sitting that ends where the last did,
-// but that is the latest pause.
+// but that is the latest pause. A player that wants the frame kept again continues from it, and one
+// that is too old to send stamps cannot say so.
 bool PositionWriter::is_spent(Time now, const Places& stored) const {
   if (!former_ || in_hand_.claim || stored.empty() || lists(stored, viewing_)) return false;
-  return in_hand_.sequence <= former_->sequence ||
-         (in_hand_.position == former_->frame && !is_later_pause(now, stored));
+  if (in_hand_.sequence <= former_->sequence) return true;
+  const bool wished = in_hand_.from == in_hand_.position || !in_hand_.stamp;
+  return in_hand_.position == former_->frame && !wished && !is_later_pause(now, stored);
 }
 
 // A save may have been on its way for any time, but it was written after its connection's

@@ -449,6 +449,18 @@ TEST_F(Saving, ANewSittingThatEndsAtAReplacedFrameGoesFirst) {
   EXPECT_THAT(places(), ElementsAre(100, 125));
 }
 
+// As when the student takes an offer. A player with no stamps cannot say so.
+TEST_F(Saving, AReplacedPlaceIsKeptAgainIfItsPlayerAsksForThat) {
+  for (wire::Save again : {wire::Save{.position = 100, .from = 100, .paused_ago = 1min, .stamp = 0},
+                           wire::Save{.position = 100}}) {
+    Client& laptop = watch_and_save(100);
+    reload(std::nullopt, 0);
+    send(laptop, again);
+    EXPECT_THAT(places(), ElementsAre(125, 100));
+    store.records.clear();
+  }
+}
+
 TEST_F(Saving, APlaceStaysUntilItsNoteIsStored) {
   watch_and_save(100);
   Client& phone = play(std::nullopt, "ana");

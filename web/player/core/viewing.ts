@@ -307,7 +307,10 @@ export class Viewing implements FeedListener {
   /** For a student who goes to another place, and may want to come back. */
   keepPlace(): void {
     this.saver.endRest();
-    if (this.paused) this.place.save(this.position);
+    if (!this.paused) return;
+    // It tells the save from a retry, which brings back no place that was replaced.
+    this.device.from ??= this.position;
+    this.place.save(this.position);
   }
 
   /** For a page that may be about to vanish. */
