@@ -4,8 +4,10 @@
 #include <unicode/unistr.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string.hpp>
 #include <cstring>
+#include <deque>
 #include <set>
 #include <sstream>
 #include <utility>
@@ -17,6 +19,7 @@ namespace {
 
 constexpr std::size_t kMostKnown = 200'000;
 constexpr std::size_t kLongestKnownBytes = 64;
+constexpr std::array<std::size_t, 2> kIndexedRows{3, 2};
 // No script before it in Unicode is written without spaces.
 constexpr unsigned char kFirstByteOfThai = 0xE0;
 
@@ -70,18 +73,20 @@ std::string shortened(std::string_view terms) {
   return kept;
 }
 
-// Each two neighbours that stand alone, as one term. Single characters are too common to go by.
-std::set<std::string> pairs_in(std::string_view terms) {
-  std::set<std::string> pairs;
-  for (std::string last; !terms.empty();) {
+// Each `length` neighbours that stand alone, as one term. Single characters are too common to go
+// by, and in Thai so are pairs.
+std::set<std::string> rows_in(std::string_view terms, std::size_t length) {
+  std::set<std::string> rows;
+  for (std::deque<std::string> row; !terms.empty();) {
     const std::string_view term = terms.substr(0, terms.find(' '));
     terms.remove_prefix(std::min(term.size() + 1, terms.size()));
     if (term.empty()) continue;
-    const bool alone = stands_alone(term);
-    if (alone && !last.empty()) pairs.insert(last.append(term));
-    last = alone ? term : "";
+    stands_alone(term) ? void(row.emplace_back(term)) : row.clear();
+    if (row.size() < length) continue;
+    rows.insert(boost::join(row, ""));
+    row.pop_front();
   }
-  return pairs;
+  return rows;
 }
 
 }  // namespace
@@ -104,7 +109,11 @@ std::string Terms::of(std::string_view text) {
 }
 
 std::string index_form(std::string_view terms) {
-  return shortened(terms) + boost::join(pairs_in(terms), " ");
+  std::string form = shortened(terms);
+  for (const std::size_t length : kIndexedRows) {
+    for (const std::string& row : rows_in(terms, length)) form += ' ' + row;
+  }
+  return form;
 }
 
 Sought::Sought(const std::string& terms)
@@ -145,8 +154,10 @@ bool Sought::is_across(std::string_view terms, std::string_view next) const {
 }
 
 std::string Sought::pattern() const {
-  if (const auto pairs = pairs_in(spaced_); !pairs.empty())
-    return '"' + boost::join(pairs, "\" \"") + "\" ";
+  for (const std::size_t length : kIndexedRows) {
+    if (const auto rows = rows_in(spaced_, length); !rows.empty())
+      return '"' + boost::join(rows, "\" \"") + "\" ";
+  }
   const std::string term = boost::trim_copy_if(shortened(spaced_), boost::is_any_of(" "));
   return '"' + term + (prefix_ && letters_in(term) < kLongestTerm ? "\"* " : "\" ");
 }

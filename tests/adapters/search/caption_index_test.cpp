@@ -137,9 +137,10 @@ TEST_F(CaptionIndexTest, SuchAWordMayBeDividedByALineOrACue) {
 }
 
 // Or else a search would read every stretch that has its characters.
-TEST(Sought, AsksTheIndexForEachPairOfCharactersOnce) {
-  EXPECT_EQ(Sought::in("的的的的学").at(0).pattern(), R"("的学" "的的" )");
-  EXPECT_THAT(index_form(Terms().of("的学 a 的")), ::testing::EndsWith(" 的 的学"));
+TEST(Sought, AsksTheIndexOnceForEachRowOfUpToThreeCharacters) {
+  EXPECT_EQ(Sought::in("的的的的学").at(0).pattern(), R"("的的学" "的的的" )");
+  EXPECT_EQ(Sought::in("数学").at(0).pattern(), R"("数学" )");
+  EXPECT_THAT(index_form(Terms().of("的学 生 a 的")), ::testing::EndsWith(" 的学生 学生 的学"));
 }
 
 TEST_F(CaptionIndexTest, CountsCaptionsThatCannotBeReadAndSearchesTheRest) {
