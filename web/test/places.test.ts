@@ -233,7 +233,7 @@ test("a pause within an outage says how old it is, with the time that the device
     await page.run(10_000);
     const { at, paused_ms, pressed_ms } = page.saves.at(-1)!;
     assert.equal(paused_ms, at - pausedAt + slept);
-    assert(pressed_ms! > paused_ms!, "the press seems later than the pause");
+    assert(pressed_ms! > paused_ms, "the press seems later than the pause");
   }
 });
 
