@@ -8,8 +8,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | open | time |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | fixed for a full link, and open for a full core | streams, and on that core some refusals |
+| [capacity-that-vanishes](capacity-that-vanishes.md) | Links and processors that hold less than they seemed to | open | none |
 | [changes-never-pass-failing-studio](changes-never-pass-failing-studio.md) | nginx did not pass over a studio that answered 503 to a POST | partly fixed | the proxy's settings must be written again. A creation without a `key` that is sent again may leave an empty upload |
 | [closed-pause-goes-second](closed-pause-goes-second.md) | A pause in a stall of the store stayed behind an older place if the student then left | partly fixed | none |
+| [day-old-press-undoes-erasure](day-old-press-undoes-erasure.md) | A press that was over a day old saved after an erasure | open | none |
 | [drain-stacks-key-frames](drain-stacks-key-frames.md) | Draining an edge under a class on slides breaks the rate for good | fixed, but for the window that holds the move | A stream that is moved merges with no other for 10 s |
 | [frames-new-tab-is-signed-out](frames-new-tab-is-signed-out.md) | A tab that is opened from another site's frame is not signed in | open | none |
 | [halved-link-strands-viewers](halved-link-strands-viewers.md) | A lone edge's halved link stays full, and a few who are shed never hear it | fixed in simulation, and kept in the few real runs that were made. See [the fix](#the-fix). Those who stay [still lose the rate](K17.md) at first | A node also refuses newcomers while a full queue drops its packets. After a collapse to a seventh, an edge may shed twice and keep a fifth of those who would fit |
@@ -62,6 +64,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K90-seed-1414372](K90-seed-1414372.md) | Seed 1414372: "5 s of play without a save" | not a bug of the product | none |
 | [K95-late-freezes-on-weak-links](K95-late-freezes-on-weak-links.md) | On a slow link the picture froze about 11 s after a start or seek | partly fixed | on the model links of 0.8 to 1.5 Mbit/s, the first step up comes 1 to 4 s later |
 | [large-audiences-before-earlier-viewers](large-audiences-before-earlier-viewers.md) | When slots are lost, the newest viewers are not the first to go | open | none |
+| [leftovers-of-admission](leftovers-of-admission.md) | Three small leftovers of admission | open | none |
 | [listed-zones-merge-apart](listed-zones-merge-apart.md) | Zones that keep their students near take more streams than promise 5 allows | open | streams. Simulated, `brief` takes 24.9/√P against 17, and `study` 11.9 against 8 |
 | [look-up-removes-watched](look-up-removes-watched.md) | A look at one moment takes "Watched" from a finished lecture | partly fixed | `viewing` in the answer of `/places` |
 | [lossy-links-refuse-starts](lossy-links-refuse-starts.md) | Lossy links to distant stream servers refuse starts of real video | open | time. Those students are told, and their players ask again |
@@ -79,6 +82,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | open | none |
 | [seed-1402572](seed-1402572.md) | Viewers go back while three returned replicas wait for a fourth | fixed, in the checker | Saving stopped for 14 s, 9 s of them with four of five replicas running. Twelve viewers went back |
 | [seed-4401491](seed-4401491.md) | A start is late when a stream server and then its edge go deaf | not reproduced | One first frame after 683 ms |
+| [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | partly fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [severed-or-alone](severed-or-alone.md) | A zone cannot tell a cut from the other zones' death | open | time, one refusal, or play that is unsaved until the cut ends |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
@@ -93,6 +97,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [two-unexplained-violations-of-real-video](two-unexplained-violations-of-real-video.md) | Two rate violations among 5,000 viewers of real video | open, and not traced | two windows, in 29.9 million frames |
 | [upgrade-keeps-expired-summaries](upgrade-keeps-expired-summaries.md) | After an upgrade, old summaries stayed but `export` hid them | partly fixed | summaries may stay for a second `summary_days` after an upgrade |
 | [upgrade-voids-download-links](upgrade-voids-download-links.md) | The upgrade from 0.5.0 voids links to copies | fixed, except for a resumed download that proves nothing | with a link from before the upgrade, `curl -C -` gets 410. The lecture's page gives a new one |
+| [waiting-crowd-delays-victims](waiting-crowd-delays-victims.md) | A waiting crowd on a slow link delays a failure's victims | open | none |
 | [went-back-supersedes-lone-device](went-back-supersedes-lone-device.md) | After two disks were lost, the only device that played was told `superseded` | fixed. [Kept places](../kept-places.md) ended the last case, a save of 0.3.1 on the same day | see [K2](K2.md#the-third-fix) |
 | [young-audience-in-zones-passes-bound](young-audience-in-zones-passes-bound.md) | A young audience in zones passes the bound on streams | open | none |
 | [abandoned-replace-returns](abandoned-replace-returns.md) | An interrupted `replace` was carried out by the next one, and stopped a shard | fixed | none |
@@ -673,7 +678,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [scc-non-drop-drifts](scc-non-drop-drifts.md) | SCC captions with non-drop timecode ran 3.6 s an hour early | fixed | captions that were stored before keep their times until they are added again |
 | [scrolling-in-pause-gives-up-place](scrolling-in-pause-gives-up-place.md) | A paused student who scrolls down the course's page loses their place on the edge | fixed | up to seven paused frames of a student stay connected out of sight |
 | [search-confuses-long-words](search-confuses-long-words.md) | The search took long words for each other | fixed | none of its own |
-| [search-finds-scattered-characters](search-finds-scattered-characters.md) | Search found the scattered characters of a Thai or Chinese word | fixed | the index of such captions also holds each pair of characters |
+| [search-finds-scattered-characters](search-finds-scattered-characters.md) | Search found the scattered characters of a Thai or Chinese word | fixed | the index of such captions also holds each row of two and three characters |
 | [search-finds-words-not-spoken](search-finds-words-not-spoken.md) | The search found words that were not spoken | fixed | at worst a search scans the stored words of the lectures that its token opens |
 | [search-gives-three-of-five-moments](search-gives-three-of-five-moments.md) | The search gave three moments where five are promised | fixed | a lecture's tracks are each searched |
 | [search-gives-too-few-moments](search-gives-too-few-moments.md) | The search gave three of a word's five moments | fixed | none of its own |
@@ -706,7 +711,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-708142](seed-708142.md) | No frame for 3.4 s after an edge froze | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-711061](seed-711061.md) | No frame on the screen for 1.7 s when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-713866](seed-713866.md) | No frame for 5.4 s after an edge was cut off inwards | fixed | one more request from a viewer whose request crossed a failure |
-| [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
 | [seed-800194](seed-800194.md) | A distant seek is late if the present edge wins it and is cut off before the first frame | fixed | none |
 | [seed-807981](seed-807981.md) | Recovery was late when a waking edge reported a quorum that was gone | fixed | after an outage of the store, an edge may report a shard back up to half a second later. At a round trip of about half a second to the store, [`status` can call a shard unreached while it saves](distant-shard-reported-out-of-reach.md) |
 | [seed-813074](seed-813074.md) | A distant start is late if a slow edge admits it and is cut off before the first frame | fixed | none |
@@ -788,6 +792,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [take-over-opens-scheduled-lecture](take-over-opens-scheduled-lecture.md) | A take-over opened a lecture that was scheduled for later | fixed | none |
 | [take-over-skips-shared-lectures](take-over-skips-shared-lectures.md) | A take-over skipped lectures that the new course already borrowed | fixed | none |
 | [taken-offer-drops-paused-place](taken-offer-drops-paused-place.md) | Taking an offer in a pause left no way back | fixed | one save |
+| [taken-offer-loses-left-place](taken-offer-loses-left-place.md) | Taking an offer did not keep the place that was left, if another device had continued from it | fixed | a page of 0.5.0 cannot ask for that, so its retries can still bring back a place until it is reloaded |
 | [taking-offer-in-full-cluster-stops-lecture](taking-offer-in-full-cluster-stops-lecture.md) | In a full cluster, "Continue from 20:01" ends a playing student's stream and gives their place away | fixed | none |
 | [teacher-signed-in-again-after-sign-out](teacher-signed-in-again-after-sign-out.md) | A teacher's tab signed itself in again after Sign out | fixed | none |
 | [ten-channels-refused](ten-channels-refused.md) | A WAV file with ten channels was refused | fixed | none |
@@ -823,6 +828,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [unbooked-seeks-stall-playing-viewers](unbooked-seeks-stall-playing-viewers.md) | One student's seeks without a lead-in overfill the link | fixed | A seek with `"lead_in":false` can be refused for the link, like any other. The lead-ins of victims and of switches down now count as debt, so starts and seeks wait behind them. See also [the share](one-students-seeks-refuse-others.md) |
 | [unchanged-captions-conflict](unchanged-captions-conflict.md) | A colleague's other edit keeps an open editor from replacing captions | fixed | a new field in a teacher's description |
 | [undrain-forgotten-after-a-day](undrain-forgotten-after-a-day.md) | A node that was away for over a day came back drained | fixed | a dead node that may have missed an undrain stays in `status` until it returns or is drained |
+| [unfinished-growth-passes-for-five](unfinished-growth-passes-for-five.md) | The zones' outlook takes an unfinished growth for a shard of five | fixed | none |
 | [unfinished-upload-published](unfinished-upload-published.md) | An upload that was never completed was published | fixed | one more request for each uploaded file |
 | [unlike-a-video-element](unlike-a-video-element.md) | `play()`, `playbackRate` and `pause` were not as for a video | fixed | none |
 | [unmounted-studio-swallows-notes](unmounted-studio-swallows-notes.md) | A studio without its mount acknowledged notes on viewings | fixed | one small read for each write to a folder |

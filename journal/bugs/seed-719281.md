@@ -1,6 +1,6 @@
 # Twelve viewers had 7.6% too many frames
 
-**State:** fixed
+**State:** partly fixed
 **Cost:** The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later
 
 Found by seed 719281 of the simulation, at 3915fcf.

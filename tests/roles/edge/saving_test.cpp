@@ -732,6 +732,15 @@ TEST_F(Saving, APressThatWasMadeOfflineBeforeAnErasureGetsNoTicket) {
   EXPECT_THAT(places(), ElementsAre(1225));
 }
 
+// A player states no age of over a day.
+TEST_F(Saving, KnownBugAPressFromOverADayBeforeAnErasureGetsATicket) {
+  erase();
+  world.run_for(8s);
+  Client& client = start_in_an_outage(900);
+  send(client, {.position = 1200, .claim = true, .stamp = 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client.told<wire::Ticket>().size(), 0U), "Ticket");
+}
+
 TEST_F(Saving, AnErasureByAClockThatIsAheadHoldsUpNoPress) {
   merge_into(store.records[kAna], erasure_at(store.clock(world.now(), kAna) + 1h / 1us));
   Client& client = start_in_an_outage(900);
