@@ -1,6 +1,6 @@
 # After an outage of the store, a paused tab's retry brought back a replaced place
 
-**State:** fixed
+**State:** fixed, but for 0.5.0's pages and edges, and retries after 30 days
 **Cost:** one more write for a save that replaces or pushes out a place, and an entry of 45 bytes for 30 days, also in backups. One more read for a pause whose viewing has no place
 
 An independent tester (a model) found it. Three replicas froze for 12 s, and a laptop paused meanwhile. Its save got `no_quorum`, but was stored when they woke. A phone continued from it before the laptop's next retry,

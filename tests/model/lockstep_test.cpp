@@ -16,8 +16,8 @@ class BatchingStore : public PositionStore {
  public:
   void submit(Time, Request request, Callback done) override {
     // A note takes a round, and changes no record.
-    batch_.emplace_back(request.note_of == 0 ? request.written.value() : PlaceUpdate(),
-                        std::move(done));
+    if (request.note_of != 0) request.written = PlaceUpdate();
+    batch_.emplace_back(request.written.value(), std::move(done));
   }
 
   void run(int batches) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/edge/bench.h"
 #include "roles/edge/position_writer.h"
