@@ -12,7 +12,7 @@
 
 A command that gets no answer reads the memories of those nodes whose `data` folders are on its machine. They also stop an edit that would reopen a lecture.
 
-**Left.** An ingest into the restored library while every node is stopped, on a machine with no such folder, or whose settings do not name it.
+**Left.** An ingest into the restored library while every node is stopped, on a machine with no such folder, or with one that is neither in the settings nor [a unit's](packaged-nodes-disks-are-not-heeded.md).
 The command then has the backup and the settings alone, which are the same whether or not a lecture was added after the backup. To refuse would forbid every ingest
 into a stopped cluster, which earlier releases allow. Ids that are taken from the clock would rest on that clock.
 

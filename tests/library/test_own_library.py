@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -109,9 +110,56 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
             self.put_back(backup)
             self.assertGreater(self.ingest(), lost)
             self.assertIn("lacks the newest", self.cluster.run("lectures", "edit", hidden, "--title", "New", check=False).stderr)
+            self.put_back(backup)
+            self.check_the_folders_of_units(lost)
         finally:
             self.cluster.start()
             self.cluster.run("lectures", "restored")
+
+    def check_the_folders_of_units(self, lost):
+        """The settings name no `data`, as in the package."""
+        mount = 'mount -t tmpfs none /var/lib && ln -s "$0" /var/lib/convoy && exec "$@"'
+        launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, self.cluster.folder.resolve() / "data"]
+        if subprocess.run([*launcher, "true"]).returncode != 0:
+            self.skipTest("this user may not mount")
+        settings = self.cluster.folder / "packaged.toml"
+
+        def ingest(text, **variables):
+            settings.write_text(text)
+            command = [*launcher, test_studio.CONVOY, "ingest", self.folder / "recording", "--config", settings]
+            return int(subprocess.check_output(command, env={**os.environ, **self.cluster.near, **variables}))
+
+        packaged = re.sub(r"(?m)^data = .*(edge|stream)-.*$", "", self.cluster.config.read_text())
+        self.assertGreater(ingest(packaged), lost)
+        # Another cluster on the machine, whose nodes have the same names, is not held to them.
+        another = {"CONVOY_LIBRARY_FOLDER": str(self.folder / "another"), "CONVOY_LIBRARY_BUCKET": "", "CONVOY_LIBRARY_BUCKET_KEY": ""}
+        self.assertLess(ingest(packaged.replace("127.0.0.1", "127.0.0.2"), **another), lost)
+
+    def test_a_backup_that_lacks_its_identity_opens_nothing(self):
+        lecture = self.lecture()
+        backup = self.back_up()
+        (backup / "identity").unlink()
+        self.edit(lecture, {"release": "never"})
+        self.put_back(backup)
+        refused = self.cluster.run("lectures", "restored", check=False)
+        identity = shutil.copy(self.folder / "last/identity", self.cluster.folder / "library")
+        self.assertNotEqual(refused.returncode, 0)
+        with open(identity) as file:
+            self.assertIn(file.read().strip(), refused.stderr)
+        self.assertIn(str(lecture), self.cluster.run("lectures", "restored").stderr)
+        self.await_status(self.teacher, lecture, 200)
+        self.assertEqual(self.watch(self.student, lecture).status, 403)
+
+    def test_known_bug_a_deleted_lecture_is_back_unnamed_after_an_earlier_generation(self):
+        """journal/bugs/deleted-lecture-returns-unnamed.md"""
+        lecture = self.lecture()
+        self.lecture()
+        backup = self.back_up()
+        self.cluster.run("lectures", "remove", lecture)
+        self.cluster.run("lectures", "restored")
+        self.put_back(backup)
+        self.assertNotIn(f"Lecture {lecture},", self.cluster.run("lectures", "restored").stderr)
+        self.await_status(self.student, lecture, 200)
 
     def test_known_bug_an_id_is_used_again_where_no_node_answers_or_has_its_disk(self):
         """journal/bugs/K20-restore-while-down-reuses-id.md"""
@@ -281,6 +329,8 @@ class InABucket(InAFolder):
     test_three_runs_after_a_restore_open_nothing_at_an_edge_with_an_old_copy = None  # Only folders have copies.
     test_a_restore_opens_nothing_after_any_number_of_closings = None  # It copies folders.
     test_known_bug_an_id_is_used_again_where_no_node_answers_or_has_its_disk = None
+    test_a_backup_that_lacks_its_identity_opens_nothing = None  # A bucket's log has it too.
+    test_known_bug_a_deleted_lecture_is_back_unnamed_after_an_earlier_generation = None
 
     def back_up(self):
         backup = self.folder / self.course

@@ -15,6 +15,8 @@ namespace {
 
 // After an inquiry that had to wait for silent nodes, so that a bulk change is not held up by each.
 constexpr Duration kRestAfterSilence = 5s;
+// The package's units give one in it to each node that has no `data`.
+constexpr const char* kFoldersOfUnits = "/var/lib/convoy";
 
 // Runs the loop until every node has answered, or can no longer be expected to.
 struct Hearing final : Actor {
@@ -46,13 +48,28 @@ std::optional<Editions> hear(const Config& config, const std::vector<Address>& n
   return hearing.inquiry.heard();
 }
 
+bool shares_a_node(const ClusterMap& map, const Config& config) {
+  return std::ranges::any_of(map.nodes, [&](const auto& entry) {
+    const auto own = config.nodes.find(entry.first);
+    return own != config.nodes.end() &&
+           with_defaults(own->second).advertise == entry.second.address;
+  });
+}
+
 // What those of the nodes whose disks are on this machine knew when they stopped.
 Editions remembered_here(const Config& config) {
   Editions known;
   for (const auto& [name, node] : config.nodes) {
-    const std::filesystem::path file = node.data / MemberMemory::kFile;
-    if (!node.data.empty() && exists(file))
-      known.merge(MemberMemory::decode(read_file(file)).editions);
+    const std::filesystem::path folder =
+        node.data.empty() ? std::filesystem::path(kFoldersOfUnits) / name : node.data;
+    const std::filesystem::path file = folder / MemberMemory::kFile;
+    if (std::error_code error; !exists(file, error)) {
+      if (error) spdlog::warn("cannot read what {} remembers: {}", name, error.message());
+      continue;
+    }
+    const MemberMemory memory = MemberMemory::decode(read_file(file));
+    // A unit of that name may be another cluster's.
+    if (!node.data.empty() || shares_a_node(memory.map, config)) known.merge(memory.editions);
   }
   return known;
 }

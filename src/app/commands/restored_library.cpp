@@ -84,9 +84,22 @@ void keep_closings(const Storage& storage, const Config& cluster, const Editions
   std::ranges::for_each(lectures_that_lack_a_closing(storage, known), keep);
 }
 
+// It would pass for another library, whose adoption makes the cluster drop every closing.
+void require_identity(const Storage& storage) {
+  if (storage.remote() || storage.identity("") != kUnnamedLibrary) return;
+  if (const LibraryId described = CatalogueScanner(storage).scan()->editions->library;
+      described > kUnnamedLibrary) {
+    throw std::runtime_error(
+        fmt::format("{} has lost its file `identity`, which held the number {}. Put that back, and "
+                    "run this again",
+                    storage.name(), described));
+  }
+}
+
 }  // namespace
 
 bool take_restored_library(const Storage& storage, const std::optional<Config>& cluster) {
+  require_identity(storage);
   const std::optional<Editions> heard = cluster ? ask_for_editions(*cluster) : Editions();
   if (!heard) {
     throw std::runtime_error(
