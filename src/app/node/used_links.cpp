@@ -23,7 +23,9 @@ std::string record_of(std::uint64_t link, std::uint64_t expiry_s) {
   return bytes;
 }
 
-bool has_expired(std::uint64_t expiry_s) { return std::cmp_less(expiry_s, std::time(nullptr)); }
+bool has_expired(std::uint64_t expiry_s, std::time_t now_s) {
+  return std::cmp_less(expiry_s, now_s);
+}
 
 }  // namespace
 
@@ -34,7 +36,9 @@ UsedLinks::UsedLinks(const std::filesystem::path& folder, PositionStore& store)
     std::string_view rest = kept;
     for (; rest.size() >= kRecordBytes; ++records_in_file_) {
       const auto link = little_endian::take<std::uint64_t>(rest);
-      remember(link, little_endian::take<std::uint64_t>(rest));
+      const auto expiry_s = little_endian::take<std::uint64_t>(rest);
+      // A power cut can leave zeros, and 0 is the link of every token that is none.
+      if (link != 0) remember(link, expiry_s);
     }
     if (!rest.empty()) file_.write(kept.substr(0, kept.size() - rest.size()));
   } catch (const std::exception& error) {
@@ -43,10 +47,16 @@ UsedLinks::UsedLinks(const std::filesystem::path& folder, PositionStore& store)
 }
 
 void UsedLinks::remember(std::uint64_t link, std::uint64_t expiry_s) {
-  if (expiries_.emplace(link, expiry_s).second) links_.push_back(link);
+  if (expiries_.emplace(link, expiry_s).second) links_.push_back({link, expiry_s});
   if (links_.size() <= kMost) return;
-  expiries_.erase(links_.front());
+  expiries_.erase(links_.front().name);
   links_.pop_front();
+}
+
+void UsedLinks::forget_expired() {
+  std::erase_if(links_, [this, now_s = std::time(nullptr)](const Link& link) {
+    return has_expired(link.expiry_s, now_s) && expiries_.erase(link.name) > 0;
+  });
 }
 
 void UsedLinks::add(std::uint64_t link, std::uint64_t expiry_s) {
@@ -54,7 +64,7 @@ void UsedLinks::add(std::uint64_t link, std::uint64_t expiry_s) {
   remember(link, expiry_s);
   if (++records_in_file_ <= 2 * kMost) return file_.append(record_of(link, expiry_s));
   std::string all;
-  for (const std::uint64_t each : links_) all += record_of(each, expiries_.at(each));
+  for (const Link& each : links_) all += record_of(each.name, each.expiry_s);
   file_.write(std::move(all));
   records_in_file_ = links_.size();
 }
@@ -68,7 +78,7 @@ void UsedLinks::make_known(Time now, std::uint64_t link, std::function<void(Time
 }
 
 void UsedLinks::check(Time now, std::uint64_t link, bool is_sample) {
-  if (has_expired(expiries_.at(link))) return;
+  if (has_expired(expiries_.at(link), std::time(nullptr))) return;
   ++asking_;
   store::keep_link_used(now, store_, link, expiries_.at(link), random_(),
                         [this, is_sample](Time then, std::optional<bool> was_lost) {
@@ -84,19 +94,16 @@ Time UsedLinks::poll(Time now) {
   if (asking_ > 0) return next_look_;
   if (unchecked_ > 0) {
     for (std::size_t left = std::min(unchecked_, kChecksAfterALoss); left > 0; --left)
-      check(now, links_[--unchecked_], false);
+      check(now, links_[--unchecked_].name, false);
     return next_look_;
   }
-  while (!links_.empty() && has_expired(expiries_.at(links_.front()))) {
-    expiries_.erase(links_.front());
-    links_.pop_front();
-  }
+  forget_expired();
   for (std::size_t left = std::min(links_.size(), kSamples); left > 0; --left) {
     // As many of the latest ten as of the ninety before them, and so on.
     const double age = std::pow(static_cast<double>(links_.size() + 1),
                                 std::uniform_real_distribution<double>()(random_));
-    check(now, links_[links_.size() - std::min(static_cast<std::size_t>(age), links_.size())],
-          true);
+    const std::size_t from_end = std::min(static_cast<std::size_t>(age), links_.size());
+    check(now, links_[links_.size() - from_end].name, true);
   }
   return next_look_;
 }

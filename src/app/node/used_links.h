@@ -25,13 +25,19 @@ class UsedLinks {
   Time poll(Time now);
 
  private:
+  struct Link {
+    std::uint64_t name;
+    std::uint64_t expiry_s;
+  };
+
+  void forget_expired();
   void remember(std::uint64_t link, std::uint64_t expiry_s);
   void check(Time now, std::uint64_t link, bool is_sample);
 
   PositionStore& store_;
   KeptFile file_;
   std::size_t records_in_file_ = 0;
-  std::deque<std::uint64_t> links_;  // The latest is last.
+  std::deque<Link> links_;  // The latest is last.
   std::unordered_map<std::uint64_t, std::uint64_t> expiries_;
   std::mt19937_64 random_{std::random_device()()};
   std::size_t unchecked_ = 0;  // So many of the first, since a loss was found.
