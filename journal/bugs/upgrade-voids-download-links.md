@@ -8,7 +8,7 @@ Found by an independent tester (a model). A download that was resumed after the 
 
 **Cause.** A link now names its files' bytes, so that [a resumed download never joins two files](resumed-download-mixes-copies.md). One of 0.5.0 names only the lecture's cut.
 
-**Fix.** Such a link holds wherever it cannot join two files: for HLS, whose segments depend on the cut alone, for a whole MP4 file, and for a range with `If-Range`, which is how browsers resume.
+**Fix.** Such a link holds wherever it cannot join two files: for HLS, whose segments depend on the cut alone, for a whole MP4 file, and for a range with `If-Range` [or `If-Match`](old-download-link-fails-in-firefox.md), which is how browsers resume.
 
 **What is left.** It does not say whether captions or chapters have changed since it was given, and a bare range does not either. To serve that would bring back the damaged download, which is worse than a refusal.
 

@@ -54,6 +54,13 @@ std::uint32_t version_of(const media::Copies& copies) {
   return crc.checksum();
 }
 
+bool asks_for_part_of_any_file(const net::HttpRequest& request) {
+  const std::string_view range = request.header("range");
+  const std::string_view wanted = request.header("if-match");
+  return !range.empty() && range != "bytes=0-" && request.header("if-range").empty() &&
+         (wanted.empty() || wanted == "*");
+}
+
 HttpResponse head_of(const media::Lecture& lecture, const std::string& name) {
   HttpResponse head{
       .content_type = name.ends_with(".mp4")   ? "video/mp4"
@@ -142,10 +149,8 @@ CopySite::Verdict CopySite::judge_link(const net::HttpRequest& request) const {
   // Neither a player nor a resumed download may join the pieces of two files.
   if (version == order->lecture->cut()) {
     // A link of 0.5.0 names only the frames, and an MP4 file also has captions and chapters.
-    if (order->name == media::kMp4Copy && !request.header("range").empty() &&
-        request.header("if-range").empty()) {
+    if (order->name == media::kMp4Copy && asks_for_part_of_any_file(request))
       return text_response(410, "This link cannot resume. The lecture's page gives a new one");
-    }
   } else if (version != version_of(order->lecture->copies)) {
     return text_response(410, "The lecture has changed. Its page gives a new link");
   }

@@ -256,7 +256,12 @@ TEST_F(CopySiteTest, ALinkOfRelease050HoldsWhereItCannotJoinTwoFiles) {
   const net::HttpFields resume{{"range", "bytes=9-"}, {"if-range", ask(path).headers["ETag"]}};
   EXPECT_TRUE(body_of(ask(path, resume)) == whole.substr(9));
   EXPECT_EQ(ask(path, {{"range", "bytes=9-"}}).status, 410);
+  const net::HttpFields firefox{{"range", "bytes=9-"}, {"if-match", ask(path).headers["ETag"]}};
+  EXPECT_TRUE(body_of(ask(path, firefox)) == whole.substr(9));
+  EXPECT_EQ(ask(path, {{"range", "bytes=9-"}, {"if-match", "*"}}).status, 410);
+  EXPECT_TRUE(body_of(ask(path, {{"range", "bytes=0-"}})) == whole);
   edit([](Lecture& lecture) { ++lecture.copies.parts.at(media::kMp4Copy).checksum; });
+  EXPECT_EQ(ask(path, firefox).status, 412);
   EXPECT_EQ(ask(path, resume).status, 200) << "all of the new file";
 }
 
