@@ -265,6 +265,29 @@ TEST_F(StoreCommands, ALaterStoreThatLostAnErasureDoesNotVouchForAnOutdatedLedge
               ::testing::HasSubstr("is an outdated copy"));
 }
 
+TEST_F(StoreCommands, NotesUnderAnEarlierSecretVouchForNoLedger) {
+  const std::string backup = folder_.path() / "backup";
+  const auto restore = [&] {
+    return convoy({"positions", "--config", cluster_.config_file(), "restore", backup});
+  };
+  operate({"positions", "backup", backup});
+  for (const char* role : {"edge", "stream", "director", "store"}) {
+    for (const std::string& name : cluster_.probe().names(role)) cluster_.stop(name);
+  }
+  const std::filesystem::path keys = folder_.path() / "new-keys";
+  ASSERT_EQ(convoy({"keys", "create", "--keys", keys}).exit_code, 0);
+  std::filesystem::rename(keys / "cluster.secret",
+                          std::filesystem::path(cluster_.config().keys.folder) / "cluster.secret");
+  cluster_.start_all();
+
+  const auto refused = restore();
+  EXPECT_EQ(refused.exit_code, 2);
+  EXPECT_THAT(refused.errors, ::testing::HasSubstr("another cluster secret"));
+  operate({"positions", "restore", backup, "--without-ledger"});
+  operate({"positions", "backup", folder_.path() / "second"});
+  EXPECT_EQ(restore().exit_code, 0) << "the store has a note again";
+}
+
 TEST_F(StoreCommands, WithoutEtcdNoCommandVouchesForTheLedger) {
   const std::string backup = folder_.path() / "backup";
   operate({"positions", "backup", backup});

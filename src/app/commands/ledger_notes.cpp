@@ -51,6 +51,7 @@ class Notes {
             "ledger")) {
     for (const auto& [name, value] : etcd_.list(kFolder)) {
       const auto text = crypto::decrypt(key_, value);
+      has_unreadable |= !text;
       if (!text) continue;
       const auto [number, store, afresh, marks] = nlohmann::json::parse(*text).get<Note>();
       next_ = number + 1;
@@ -78,6 +79,7 @@ class Notes {
   }
 
   std::vector<OfStore> stores;  // As they were read. The oldest comes first.
+  bool has_unreadable = false;
 
  private:
   using Note = std::tuple<std::uint64_t, std::uint64_t, bool, Marks>;
@@ -104,19 +106,27 @@ Marks marks_in_store(const Config& config) {
   return marks_of(found.sign_outs, found.erasures);
 }
 
-std::vector<Notes::OfStore> noted_since(const Config& config, std::uint64_t store) try {
-  Notes notes(config);
-  if (const auto own = notes.find(store); own != notes.stores.end()) {
-    notes.stores.erase(notes.stores.begin(), own);
-  } else {
-    std::cerr << "check the ledger's date, as etcd has no note of this backup's store\n";
-  }
-  return std::move(notes.stores);
+Notes notes_for_restore(const Config& config) try {
+  return Notes(config);
 } catch (const std::exception& error) {
   throw std::runtime_error(fmt::format(
       "the ledger cannot be told from an older copy, as {}. Start etcd, or check the ledger's date "
       "and pass --without-ledger, which still heeds it",
       error.what()));
+}
+
+std::vector<Notes::OfStore> noted_since(const Config& config, std::uint64_t store) {
+  Notes notes = notes_for_restore(config);
+  if (const auto own = notes.find(store); own != notes.stores.end()) {
+    notes.stores.erase(notes.stores.begin(), own);
+  } else if (notes.has_unreadable) {
+    throw std::runtime_error(
+        "the ledger cannot be told from an older copy, as etcd's notes are under another cluster "
+        "secret. Check the ledger's date and pass --without-ledger, which still heeds it");
+  } else {
+    std::cerr << "check the ledger's date, as etcd has no note of this backup's store\n";
+  }
+  return std::move(notes.stores);
 }
 
 }  // namespace
