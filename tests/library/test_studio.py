@@ -586,8 +586,18 @@ class InAFolder(unittest.TestCase):
         wait_until("it opens", lambda: (self.watch(student, lecture).json or {}).get("owner") == "copy")
         self.assertEqual(self.watch(self.token("di", "third"), lecture).status, 403)
 
+    def test_a_studio_shuts_the_folders_that_an_earlier_release_left_open(self):
+        folders = [self.folder / "cluster/library" / kind for kind in ("originals", "uploads")]
+        for folder in folders:
+            folder.mkdir(exist_ok=True)
+            folder.chmod(0o755)
+        self.restart()
+        wait_until("they are shut", lambda: all(folder.stat().st_mode & 0o777 == 0o750 for folder in folders), seconds=30)
+
 
 class InABucket(InAFolder):
+    test_a_studio_shuts_the_folders_that_an_earlier_release_left_open = None  # It has no folders.
+
     @classmethod
     def make_cluster(cls):
         store = cls.store = Store(WEED, cls.folder / "store")

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "adapters/media/turn.h"
+#include "adapters/uploads/shut_folders.h"
 
 namespace convoy::uploads {
 namespace {
@@ -76,12 +77,6 @@ class FolderObjects final : public Objects {
   void remove_all(const std::string& folder) const override { fs::remove_all(root_ / folder); }
 
  private:
-  // Originals have what a trim hides, and the rest is about people. Only its owner can do this.
-  static void shut_to_others(const fs::path& folder) {
-    std::error_code not_its_owner;
-    fs::permissions(folder, fs::perms::others_all, fs::perm_options::remove, not_its_owner);
-  }
-
   // The name may pass to another file meanwhile, so the size is that of the opened one.
   static std::optional<std::string> content_of(const fs::path& path) {
     std::ifstream file(path, std::ios::binary | std::ios::ate);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/media/disk_library.h"
+#include "adapters/uploads/shut_folders.h"
 #include "app/commands/cluster_inquiry.h"
 #include "app/site/token_refusal.h"
 #include "app/studio/disk_room.h"
@@ -117,6 +118,11 @@ void Studio::keep_sweeping(const std::stop_token& stop) {
       pause = kAwaitLibraryEvery;
       storage_->require_own();
       pause = kSweepEvery;
+      if (sweeps == 0) {
+        // An earlier release left them open.
+        for (const uploads::Kind& kind : uploads::kKinds)
+          uploads::shut_to_others(storage_->local_folder() / kind.folder);
+      }
       sweep_.run();
       tend_spare_file(storage_->local_folder());
       if (sweeps++ % (1h / kSweepEvery) == 0) visits_.forget_expired();
