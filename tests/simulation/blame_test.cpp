@@ -144,6 +144,25 @@ TEST(ReplicasThatReturnBesideAnEmptyAndADeadOne, AreNoQuorum) {
   EXPECT_THAT(students.simulation.broken_promises(0), ::testing::IsEmpty());
 }
 
+// Its witnesses are asked too late to show the cut, as the quorum goes with it.
+TEST(ABriefCut, IsKnownToItsEdgeThoughItEndsAsTheServersAreGivenUp) {
+  std::uint64_t rewinds = 0;
+  for (Duration cut = 700ms; cut <= 860ms; cut += 20ms) {
+    Class students({.edges = 3, .latency = 3ms, .viewer_distance = 40ms});
+    students.simulation.run_until(kTrouble);
+    students.lose_quorum();
+    EdgeNode& edge = students.cluster.busiest_edge();
+    const Time began = edge.host().now();
+    students.cluster.cut("*", edge.name(), edge);
+    students.simulation.at(kTrouble + cut, [&] { students.cluster.repair(edge); });
+    rewinds += students.rewinds();
+    EXPECT_GT(edge->edge.cut_off_at(), began) << cut / 1ms;
+    students.simulation.finish();
+    EXPECT_THAT(students.simulation.broken_promises(0), ::testing::IsEmpty()) << cut / 1ms;
+  }
+  EXPECT_GT(rewinds, 0);
+}
+
 // To the edges it is those students' own outage.
 TEST(KnownBug, TheViewersOfAnEdgeThatOnlyStudentsCannotReachGoOnUnsaved) {
   Class students({.edges = 3});

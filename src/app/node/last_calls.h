@@ -17,7 +17,8 @@ class LastCalls {
   // For a new connection. Both numbers are seconds since 1970.
   void note(Time now, std::int64_t clock_s, std::uint64_t expiry_s) {
     Time& last = by_hour_[hour_of(expiry_s)];
-    last = std::max(last, now + (static_cast<std::int64_t>(expiry_s) - clock_s) * 1s + kGrace);
+    const auto expiry = static_cast<std::int64_t>(std::min(expiry_s, kLatestExpiry));
+    last = std::max(last, now + (expiry - clock_s) * 1s + kGrace);
   }
   bool is_over(Time now, std::uint64_t expiry_s) const {
     const auto found = by_hour_.find(hour_of(expiry_s));
@@ -32,6 +33,9 @@ class LastCalls {
   }
 
  private:
+  // Far enough for a token that says "never", and near enough for a Duration.
+  static constexpr std::uint64_t kLatestExpiry = 1ULL << 40U;
+
   static std::uint64_t hour_of(std::uint64_t expiry_s) { return expiry_s / (1h / 1s); }
 
   std::map<std::uint64_t, Time> by_hour_;

@@ -114,13 +114,15 @@ void Connections::make_rounds(Time now) {
   table_.sources().set_watched(!viewers_.empty());
   if (++round_ % kRoundsPerSecond == 0) routes_.begin_sweep();
   sender_.set_crowded(admission_.places_taken() >= standbys_from_);
+  const ServerLinks& servers = table_.sources().links();
+  const bool cut_off = servers.answering() == 0;
+  // A cut may end as the servers are being given up, so that no round finds them all gone.
+  const bool deaf =
+      stats_.fed_viewers > 0 && servers.last_heard() <= network_.read_until(now) - kDeafAfter;
+  if (cut_off || deaf) cut_off_at_ = now;
   stats_.fed_viewers = 0;
   std::vector<LinkId> gone;
-  const bool cut_off = table_.sources().links().answering() == 0;
-  if (cut_off) {
-    cut_off_at_ = now;
-    notice_deafness(now);
-  }
+  if (cut_off) notice_deafness(now);
   claims_.begin_round(now, admission_.reserve_in_use());
   auto foreseen = std::next(index_.begin(), std::min(kViewersForeseen, std::ssize(index_)));
   for (const auto& [link, each] : index_) {

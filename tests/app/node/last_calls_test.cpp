@@ -25,5 +25,13 @@ TEST(LastCalls, AConnectionEndsADayAfterItsTokenExpired) {
   EXPECT_EQ(reviews, 1);
 }
 
+TEST(LastCalls, ATokenThatNeverExpiresEndsNothing) {
+  for (const std::uint64_t never : {(1ULL << 53U) - 1, 1ULL << 63U, ~0ULL}) {
+    LastCalls calls;
+    calls.note(Time() + 5h, 1'800'000'000, never);
+    EXPECT_FALSE(calls.is_over(Time() + 1000h, never));
+  }
+}
+
 }  // namespace
 }  // namespace convoy::node
