@@ -150,6 +150,16 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.await_status(self.teacher, lecture, 200)
         self.assertEqual(self.watch(self.student, lecture).status, 403)
 
+    def test_known_bug_an_edit_of_a_backup_opens_what_was_hidden_since(self):
+        """journal/bugs/edited-backup-opens-hidden.md"""
+        lecture = self.lecture()
+        backup = self.back_up()
+        self.assertTrue(self.edit(lecture, {"release": "never"}).json["confirmed"])
+        self.cluster.run("lectures", "edit", lecture, "--title", "New", "--media", backup)
+        self.put_back(backup)
+        self.cluster.run("lectures", "restored")
+        self.await_status(self.student, lecture, 200)
+
     def test_known_bug_a_deleted_lecture_is_back_unnamed_after_an_earlier_generation(self):
         """journal/bugs/deleted-lecture-returns-unnamed.md"""
         lecture = self.lecture()
@@ -331,6 +341,7 @@ class InABucket(InAFolder):
     test_known_bug_an_id_is_used_again_where_no_node_answers_or_has_its_disk = None
     test_a_backup_that_lacks_its_identity_opens_nothing = None  # A bucket's log has it too.
     test_known_bug_a_deleted_lecture_is_back_unnamed_after_an_earlier_generation = None
+    test_known_bug_an_edit_of_a_backup_opens_what_was_hidden_since = None
 
     def back_up(self):
         backup = self.folder / self.course
@@ -388,6 +399,20 @@ class InABucket(InAFolder):
         self.assertIn(str(lecture), self.cluster.run("lectures", "restored").stderr)
         self.await_status(self.teacher, lecture, 200)
         self.assertEqual(self.watch(self.student, lecture).status, 403)
+
+    def test_a_description_that_is_denied_does_not_stop_a_restore(self):
+        closed, edited = self.ingest(), self.ingest()
+        self.cluster.run("lectures", "edit", closed, "--release", LATER)
+        self.cluster.run("lectures", "restored")
+        bystander = self.ingest()
+        backup = self.back_up()
+        self.cluster.run("lectures", "edit", edited, "--title", "One")
+        self.put_back(backup)
+        way = Meddler(self.store.port, lambda request: (403, b"") if request.line == f"GET descriptions/{bystander}" else None)
+        told = self.cluster.run("lectures", "restored", via=way, check=False)
+        self.assertEqual((told.returncode, "Not every lecture was checked" in told.stderr), (1, True), told.stderr)
+        self.cluster.run("lectures", "edit", edited, "--title", "Two")
+        self.cluster.run("lectures", "restored")
 
     def test_a_removal_deletes_the_original_though_its_first_reads_lag(self):
         outcome = self.outcome(self.upload(self.video))

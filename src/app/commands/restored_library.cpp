@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "adapters/media/catalogue.h"
 #include "adapters/uploads/objects.h"
 #include "app/commands/cluster_inquiry.h"
@@ -57,20 +59,10 @@ bool keep_closing(const Storage& storage, const Config& cluster, LectureId id,
   return true;
 }
 
-// Nodes refuse any that a lagging read hides from this, until it is run again.
-std::vector<LectureId> lectures_that_lack_a_closing(const Storage& storage, const Editions& known) {
-  CatalogueScanner scanner(storage);
-  scanner.learn({.closings = known.closings});
-  const auto catalogue = scanner.scan();
-  if (catalogue->trouble) throw std::runtime_error(*catalogue->trouble);
-  std::vector<LectureId> ids;
-  std::ranges::copy_if(catalogue->behind, std::back_inserter(ids),
-                       [&](LectureId id) { return known.closing_of(id) != 0; });
-  return ids;
-}
-
-// An edge that confirms the generation has heard these too.
-void keep_closings(const Storage& storage, const Config& cluster, const Editions& known,
+// An edge that confirms the generation has heard these too. Nodes refuse any lecture that a lagging
+// or failed read hides from this, until it is run again. False if it knows that it may have missed
+// one.
+bool keep_closings(const Storage& storage, const Config& cluster, const Editions& known,
                    EditionNumber generation) {
   std::set<LectureId> kept;
   const auto keep = [&](LectureId id) {
@@ -81,7 +73,20 @@ void keep_closings(const Storage& storage, const Config& cluster, const Editions
   for (const auto& [id, edition] : known.lectures) {
     if (edition.closed != 0) keep(id);
   }
-  std::ranges::for_each(lectures_that_lack_a_closing(storage, known), keep);
+  if (std::ranges::includes(kept, std::views::keys(known.closings))) return true;
+  CatalogueScanner scanner(storage);
+  scanner.learn({.closings = known.closings});
+  const auto catalogue = scanner.scan();
+  for (const LectureId id : catalogue->behind) {
+    if (known.closing_of(id) != 0) keep(id);
+  }
+  if (catalogue->trouble) {
+    fmt::print(stderr,
+               "Not every lecture was checked: {}. Nodes refuse any that was closed after the "
+               "backup, until you run this again.\n",
+               *catalogue->trouble);
+  }
+  return !catalogue->trouble;
 }
 
 // It would pass for another library, whose adoption makes the cluster drop every closing.
@@ -107,14 +112,16 @@ bool take_restored_library(const Storage& storage, const std::optional<Config>& 
         "Start the cluster and run this again, before you add or edit any lecture");
   }
   const Editions& known = *heard;
+  bool checked_all = true;
   const EditionNumber generation =
       storage.begin_generation(known.highest(), known.last_lecture(), [&](EditionNumber next) {
         if (cluster && known.agrees_with(storage.identity(storage.change_mark())))
-          keep_closings(storage, *cluster, known, next);
+          checked_all = keep_closings(storage, *cluster, known, next);
       });
   fmt::print(stderr, "Began a new generation: nodes take {} as it is now.\n", storage.name());
-  return !cluster ||
-         tell_edges_of_generation(*cluster, generation, storage.identity(storage.change_mark()));
+  const bool told = !cluster || tell_edges_of_generation(*cluster, generation,
+                                                         storage.identity(storage.change_mark()));
+  return told && checked_all;
 }
 
 }  // namespace convoy::media

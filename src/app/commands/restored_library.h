@@ -5,8 +5,9 @@
 
 namespace convoy::media {
 
-// `convoy lectures restored`. False if some running edge has not confirmed it. It throws, and
-// changes nothing, if the cluster cannot say what has happened since the backup.
+// `convoy lectures restored`. False if some running edge has not confirmed it, or some lecture
+// could not be checked. It throws, and changes nothing, if the cluster cannot say what has happened
+// since the backup.
 bool take_restored_library(const Storage& storage, const std::optional<Config>& cluster);
 
 }  // namespace convoy::media
