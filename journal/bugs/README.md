@@ -12,7 +12,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [changes-never-pass-failing-studio](changes-never-pass-failing-studio.md) | nginx did not pass over a studio that answered 503 to a POST | partly fixed | the proxy's settings must be written again. A creation without a `key` that is sent again may leave an empty upload |
 | [closed-pause-goes-second](closed-pause-goes-second.md) | A pause in a stall of the store stayed behind an older place if the student then left | partly fixed | none |
 | [day-old-press-undoes-erasure](day-old-press-undoes-erasure.md) | A press that was over a day old saved after an erasure | open | none |
+| [deleted-lecture-returns-unnamed](deleted-lecture-returns-unnamed.md) | A deleted lecture comes back unnamed after an earlier `lectures restored` | open | none |
 | [drain-stacks-key-frames](drain-stacks-key-frames.md) | Draining an edge under a class on slides breaks the rate for good | fixed, but for the window that holds the move | A stream that is moved merges with no other for 10 s |
+| [edited-backup-opens-hidden](edited-backup-opens-hidden.md) | An edit of a backup opens a lecture that was hidden since | open | none |
 | [frames-new-tab-is-signed-out](frames-new-tab-is-signed-out.md) | A tab that is opened from another site's frame is not signed in | open | none |
 | [halved-link-strands-viewers](halved-link-strands-viewers.md) | A lone edge's halved link stays full, and a few who are shed never hear it | fixed in simulation, and kept in the few real runs that were made. See [the fix](#the-fix). Those who stay [still lose the rate](K17.md) at first | A node also refuses newcomers while a full queue drops its packets. After a collapse to a seventh, an edge may shed twice and keep a fifth of those who would fit |
 | [heirs-change-often](heirs-change-often.md) | Standbys move more often than a first test allowed | open | none |
@@ -78,6 +80,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
 | [proxy-restart-waits-for-handshakes](proxy-restart-waits-for-handshakes.md) | After a proxy's restart, viewers wait for their handshakes | open | time. The last of 1,200 viewers played 5.6 s after HAProxy was back |
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
+| [retried-pause-revives-place](retried-pause-revives-place.md) | After an outage of the store, a paused tab's retry brought back a replaced place | fixed, but for 0.5.0's pages and edges, and retries after 30 days | one more write for a save that replaces or pushes out a place, and an entry of 45 bytes for 30 days, also in backups. One more read for a pause whose viewing has no place |
 | [rush-refused-just-freed-slots](rush-refused-just-freed-slots.md) | A rush is refused slots that merges have just freed | open | a few refusals, with up to 2% of the slots free beyond the reserve |
 | [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | open | none |
 | [seed-1402572](seed-1402572.md) | Viewers go back while three returned replicas wait for a fourth | fixed, in the checker | Saving stopped for 14 s, 9 s of them with four of five replicas running. Twelve viewers went back |
@@ -261,6 +264,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [erasures-fill-etcd](erasures-fill-etcd.md) | Erasures filled etcd | fixed | each `erase`, `sign-out`, `backup` and `restore` reads one key for each earlier erasure |
 | [errors-cannot-be-dismissed](errors-cannot-be-dismissed.md) | Errors on the teacher's page could not be dismissed | fixed | none |
 | [exact-trim-keeps-cut-caption](exact-trim-keeps-cut-caption.md) | Trimming again from the moved start did not hide an earlier caption | fixed | saving the same trim twice drops that caption |
+| [expired-links-hide-a-lost-one](expired-links-hide-a-lost-one.md) | Expired links kept an edge from giving a lost one back | fixed | an edge looks through its used links, at most 100,000, once a second |
 | [export-leaves-named-characters](export-leaves-named-characters.md) | `export` left `&eacute;` in captions | fixed | the program links libxml2, which FFmpeg already needs |
 | [export-lost-in-power-cut](export-lost-in-power-cut.md) | A confirmed export was empty after a power cut | fixed | two syncs for each export |
 | [export-mangles-captions](export-mangles-captions.md) | `export` lost overlapping cues, and changed braces and backslashes | fixed | an export's cue times are rounded to 10 ms |
@@ -270,6 +274,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [failed-remove-half-done](failed-remove-half-done.md) | A removal that failed in a bucket left the lecture marked as removed | fixed | none |
 | [failed-syncs-stop-shard](failed-syncs-stop-shard.md) | A passing I/O error on three disks stopped the shard | fixed | after such an error a replica checks all its files before it returns |
 | [failing-studio-draws-all-bodies](failing-studio-draws-all-bodies.md) | During one upload, nginx sent every caption file to the studio that had lost its library | fixed | the proxy's settings must be written again. nginx may keep 4 MiB of a request in a temporary file before any token is checked, where it kept 1 MiB |
+| [far-expiry-ends-connection](far-expiry-ends-connection.md) | A token that expires in the far future could have its connection closed | fixed | none |
 | [fast-clock-defeats-retention](fast-clock-defeats-retention.md) | One replica's fast clock made positions outlive the retention period | fixed | one more field between replicas |
 | [fast-clock-evicts-newest-place](fast-clock-evicts-newest-place.md) | After a fast clock, a later place was pushed out before earlier ones | fixed | two devices' saves that reach replicas in different orders may need one more round |
 | [fast-edge-clock-defeats-erasure](fast-edge-clock-defeats-erasure.md) | An edge's fast clock defeated `erase` | fixed | a new field in batches |
@@ -485,6 +490,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [new-captions-give-500](new-captions-give-500.md) | Just after a correction, captions got 500 | fixed | a failed read of a lecture's file is followed by one of its description |
 | [new-director-misjudges-lost-zone](new-director-misjudges-lost-zone.md) | A director elected after a zone's loss leaves a third of the room unused | fixed | the record in etcd is rewritten when a room has changed by 5%, at most every 30 s |
 | [new-key-same-kid-refused](new-key-same-kid-refused.md) | A new platform key under the old id was not fetched | fixed | Bad signatures, like unknown keys, can make an edge fetch the keys every 2 s, and such a launch waits that long for its refusal. |
+| [new-secret-passes-outdated-ledger](new-secret-passes-outdated-ledger.md) | With a new cluster secret, an outdated ledger brought an erased student back | fixed | after a change of secret, `restore` needs `--without-ledger`, unless the backup's store has been backed up since |
 | [new-token-ignored-after-refusal](new-token-ignored-after-refusal.md) | A new token was not used after a refused load | fixed | none |
 | [new-token-overwrites-other-student](new-token-overwrites-other-student.md) | After a change of token, one student's place was saved over another's | fixed | see [K1](K1.md) |
 | [new-token-overwrites-other-student-page](new-token-overwrites-other-student-page.md) | A viewing went on under the next student's token | fixed | a new token with another `iss` or `sub` stops the lecture and loads it again, paused |
@@ -515,6 +521,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [old-commands-later-backup-loses](old-commands-later-backup-loses.md) | A later backup by 3915fcf's command lost to an earlier one | fixed | an old disk again outranks every restored save of an earlier release |
 | [old-disk-revives-expired-place](old-disk-revives-expired-place.md) | After a power cut, an old disk put an expired position over the acknowledged one | fixed | with a retention period, catching up after all three restart begins only when all three answer. They could not serve before that anyway |
 | [old-disk-undoes-mended-erasure](old-disk-undoes-mended-erasure.md) | One old disk brings back a student whom 3915fcf erased | fixed | none |
+| [old-download-link-fails-in-firefox](old-download-link-fails-in-firefox.md) | Firefox could not resume a download with a link of 0.5.0 | fixed | none |
 | [old-edge-save-loses-to-restore](old-edge-save-loses-to-restore.md) | A restore overwrote a later save that an edge of 3915fcf made | fixed | an old edge takes two more rounds for a viewing's first save under a new edge's ticket |
 | [old-issuers-visit-allows-take-over](old-issuers-visit-allows-take-over.md) | A visit under an old issuer allowed a take-over | fixed | visits from before the upgrade name no issuer, so a teacher opens the old course again |
 | [old-machine-silences-successor](old-machine-silences-successor.md) | A replica's old machine booted once, and its successor never counted again | fixed | protocol: an answer to a follower carries the crash vector |
@@ -525,6 +532,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [old-tab-after-expiry](old-tab-after-expiry.md) | After a position expired, an old tab overwrote another device's place | fixed | see [K1](K1.md) |
 | [older-read-closes-lecture](older-read-closes-lecture.md) | A read that lags by two edits closes the lecture | fixed | none |
 | [one-damaged-object-stops-copy](one-damaged-object-stops-copy.md) | One damaged description in the bucket stopped `lectures copy` | fixed | none |
+| [one-denied-description-stops-restored](one-denied-description-stops-restored.md) | One description that a bucket denied stopped `lectures restored` | fixed | none |
 | [one-large-frame-closes-idle-edge](one-large-frame-closes-idle-edge.md) | One large frame in a lecture makes an idle edge refuse every start | fixed | Classes at different places in a lecture, which meet outsized key frames at one moment, are not foreseen |
 | [one-lecture-stops-all-search](one-lecture-stops-all-search.md) | Indexing one lecture stopped every search on its edge | fixed | the indexer runs at niceness 10, not 19. A large track is read once for each turn |
 | [one-odd-key-voids-key-set](one-odd-key-voids-key-set.md) | One odd entry voided the platform's key set | fixed | none |
@@ -555,6 +563,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [package-fails-on-root-squash](package-fails-on-root-squash.md) | The package's upgrade failed on backups that root may not write | fixed | none |
 | [package-takes-over-shared-backups](package-takes-over-shared-backups.md) | Upgrading the package took a shared folder of backups, or failed | fixed | none |
 | [package-takes-over-shared-library](package-takes-over-shared-library.md) | Upgrading the package takes a shared library from the studio, or fails | fixed | none |
+| [packaged-nodes-disks-are-not-heeded](packaged-nodes-disks-are-not-heeded.md) | Commands did not heed the disks of a stopped cluster with the package's settings | fixed | none |
 | [page-never-passes-frozen-studio](page-never-passes-frozen-studio.md) | Behind nginx, the teacher's page never got past a frozen studio | fixed | the proxy's settings must be written again. The page takes twice as long to say that its only studio is frozen |
 | [paging-tells-hidden-titles](paging-tells-hidden-titles.md) | Paging told the words of a hidden title | fixed | none |
 | [pass-stale-after-rewound](pass-stale-after-rewound.md) | After `rewound`, a viewer's pass did not cover them for up to 25 s | fixed | none |
@@ -645,6 +654,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [restore-supersedes-lone-device](restore-supersedes-lone-device.md) | A restored place superseded the only device that was playing | fixed | a ticket may be up to 66 ms ahead of the clock |
 | [restore-under-fast-clock-shuts-links](restore-under-fast-clock-shuts-links.md) | A restore under fast clocks shut every new link | fixed | [K26](K26-spent-link-opens-after-restore.md) was open again |
 | [restore-undoes-sign-out](restore-undoes-sign-out.md) | Recovering a lost machine undid later sign-outs | fixed | format: 0.5.0 refuses a ledger that has a sign-out. `sign-out` fails, after its work in the store, if it cannot read or write the ledger |
+| [restore-without-identity-opens-hidden](restore-without-identity-opens-hidden.md) | A backup that lacked `identity` opened hidden lectures | fixed | the operator must put the file back |
 | [restored-skips-binned-lecture](restored-skips-binned-lecture.md) | `lectures restored` forgot the closings of a lecture that the backup had as removed | fixed | none |
 | [restored-trusts-lagging-read](restored-trusts-lagging-read.md) | `lectures restored` reopened a closed lecture if one read lagged | fixed | the command writes each closed lecture's description once more, a byte longer |
 | [restored-upload-makes-twin-and-loses-original](restored-upload-makes-twin-and-loses-original.md) | A restored upload became a second lecture, whose removal took the first one's original | fixed | `lectures remove` of an uploaded lecture lists the library; no original is deleted while a description is unreadable |
@@ -659,7 +669,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [retired-key-comes-back](retired-key-comes-back.md) | A retired key came back when two commands ran at once | fixed | none |
 | [retired-node-undoes-restore](retired-node-undoes-restore.md) | A retired node that was seated again undid a restore | fixed | a restore into the backup's own store writes twice for each missing position |
 | [retried-pause-outranks-later-pause](retried-pause-outranks-later-pause.md) | After an outage of the store, a paused phone's retry outranked a laptop that played later | fixed | two more writes for the first place's save when another place's clock was ahead. If that happens in the last 5 s before a pause, the two may later be listed in the wrong order behind the first |
-| [retried-pause-revives-place](retried-pause-revives-place.md) | After an outage of the store, a paused tab's retry brought back a replaced place | fixed | one more write for a save that replaces or pushes out a place, and an entry of 45 bytes for 30 days, also in backups. One more read for a pause whose viewing has no place |
 | [return-from-hls-stops-lecture](return-from-hls-stops-lecture.md) | In a full cluster, the return from HLS stopped a lecture | fixed | a return from HLS takes a stream for one more round trip |
 | [return-from-hls-unmutes](return-from-hls-unmutes.md) | The return from HLS unmuted a lecture, and dropped its speed | fixed | none |
 | [returned-edge-routes-to-dead](returned-edge-routes-to-dead.md) | An edge that returned routed students to dead edges for 4 s | fixed | a director that was cut off together with some edges gives the others a partial map as they return, as 3915fcf did |
@@ -706,6 +715,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-319400](seed-319400.md) | Newcomers took the reserve while one of two edges had not measured its room | fixed | where one edge is larger than all the others together, the newcomers' level rises to its mark by a hundredth a second |
 | [seed-320563](seed-320563.md) | A victim who booked from the buffer was counted as not recovering | fixed | none |
 | [seed-5572](seed-5572.md) | A distant resume reaches a faster speed late if its edge is deaf | fixed | none |
+| [seed-571](seed-571.md) | An edge that had just been cut off called itself sound | fixed | none |
 | [seed-700876](seed-700876.md) | A first frame after 563 ms | fixed | A start that finds no slot is refused, where it could have joined a stream whose server has been quiet for 120 ms |
 | [seed-703366](seed-703366.md) | 5 s of play with no save when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-708142](seed-708142.md) | No frame for 3.4 s after an edge froze | fixed | one more request from a viewer whose request crossed a failure |
@@ -843,6 +853,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [up-after-drain](up-after-drain.md) | `convoy up` could not start after a drain | fixed | none |
 | [upgrade-ends-open-lecture](upgrade-ends-open-lecture.md) | After an upgrade, a student's own launch ended her open lecture | fixed | none |
 | [upgrade-handover-overfills](upgrade-handover-overfills.md) | The rolling upgrade from 0.3.0 breaks the rate | fixed | After a handover or a recovery, a player sends up to four more reports |
+| [upgrade-leaves-originals-readable](upgrade-leaves-originals-readable.md) | After the upgrade, other users could still read the originals of 0.5.0 | fixed | none |
 | [upgrade-replaces-unedited-config](upgrade-replaces-unedited-config.md) | An upgrade replaced a config that had never been edited | fixed | new settings' comments reach only `/usr/share/convoy/convoy.toml` |
 | [upgraded-backup-not-renamed](upgraded-backup-not-renamed.md) | An upgraded store's backup was restored to the students of `none` | fixed | none |
 | [upload-without-room-waits-silently](upload-without-room-waits-silently.md) | An upload waited for room without a word | fixed | none |
@@ -857,5 +868,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [withdrawn-keys-still-trusted](withdrawn-keys-still-trusted.md) | A platform could not withdraw its last key | fixed | Availability: a platform that answers with an empty key set by mistake locks its students out until the next fetch, 2 s after a refusal. |
 | [woken-studio-revives-removed-lecture](woken-studio-revives-removed-lecture.md) | A studio that woke published a lecture that had been removed | fixed | none |
 | [zero-padded-avi-loses-end](zero-padded-avi-loses-end.md) | An AVI file whose end was still zeros lost that part unnoticed | fixed | none |
+| [zeroed-record-shuts-out-sign-ins](zeroed-record-shuts-out-sign-ins.md) | Sixteen zero bytes shut every signed-in student out of an edge | fixed | none |
 | [zeros-in-piped-avi-silent](zeros-in-piped-avi-silent.md) | Zeros in an AVI file that was written to a pipe lose that part unnoticed | fixed | none |
 | [zeros-lose-recording-silently](zeros-lose-recording-silently.md) | Zeros from an unfinished copy lost part of a recording with no warning | fixed | A whole fragmented MP4 file with no closing index, and much padding of zeros, draws a warning too. Nothing tells it from an unfinished copy. |
