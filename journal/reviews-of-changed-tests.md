@@ -4,10 +4,23 @@ Reviewers (models) who wrote none of them read each. These are their objections 
 
 | What | Objection |
 |---|---|
-| The two tests of a flood of seeks | They run with no link to lend. With lending, nothing bounds a flood's bytes |
-| The young node's test | The 3 s of refusals that remain have no expected failure |
 | The collapsed edges' test | Its bound of 300 late cut-offs was set after 47 were seen |
 | `test_viewings.py` | It reads no figures during filing |
 | The replaced tests of pauses in an outage | They hid [a regression](bugs/closed-pause-goes-second.md), which now has its own. Neither model of ownership covers the order of pauses by age |
 | A replica's orderly stop | By reading: after `replace --accept-loss` removes an isolated heir, that heir and an old disk could serve the old layout |
-| [K68](bugs/K68-upgrade-stops-saving.md), [severed zones](bugs/severed-or-alone.md), [K15](bugs/K15-own-outage-revives-old-place.md), [the retried pause](bugs/retried-pause-revives-place.md), [Watched](bugs/look-up-removes-watched.md) and [the reset connection](bugs/own-outage-still-sends-back.md) | Each gives a reason to wait, and is neither an attempt nor a proof |
+| [K68](bugs/K68-upgrade-stops-saving.md), [severed zones](bugs/severed-or-alone.md) and [Watched](bugs/look-up-removes-watched.md) | Each gives a reason to wait, and is neither an attempt nor a proof |
+| `AnEdgeWhoseLinkCollapses…` | It allows 99 viewers to go back, where three do, so it does not guard that gain |
+| The lockstep model | Its store has no notes, so the comparison with `spin` never meets a replaced place |
+| The search in scripts without spaces | A full stop no longer divides a word. A phrase over three cues, and a character with a variation selector, were found before and are not now |
+
+## Arguments that a bug has no fix
+
+Reviewers read these too. Rows are those of the list of known bugs at 69cf4110.
+
+| Verdict | Bugs |
+|---|---|
+| Sound | K5, K12, K25, K27, K29, K34, K35, K49, K50, K76, K90, what is left of K20, K26 and K28, K8's collapsed link, `closed-pause-goes-second` (for the edge alone), `frames-new-tab-is-signed-out`. K54 and K93 beyond 480 ms |
+| Sound, but the cause of the real runs is inferred | K11, K54 |
+| An honest attempt that failed | K61, K77, K79 |
+| A trade, or names a cure that was not built | K4, K21, K31, K33, K43, K46, K48, K55, K56, K58, K63, K69, K80, K81, K91, K92, K94, K96, K97, K110, `drain-stacks-key-frames`, `upgrade-keeps-expired-summaries`, `changes-never-pass-failing-studio` |
+| Does not cover the bug as it was shown | K45, whose trigger has a director. K75, whose gap from 59 to 72% of a core is untraced |

@@ -15,6 +15,12 @@ The real runs were on a machine with a load of 55 to 130, and the audit's at a s
 | `Nemesis::spare` strikes fewer edges | Unchanged. `PartialMap.VictimsFindAnEdgeThatThePageDoesNotListYet` kills or freezes the page's only edge, at eight moments | Passes. It has victims, and no newcomers |
 | Seed 909171's test was deleted | `patience.txt`, for both players, has its refusal, its slow admission and its save | With the fix taken out, the C++ player closes the link and sends no save, as in the seed |
 | Floods of seeks ran with nothing to lend | `FloodingALink.BorrowsAtMostHalf…` | The worst flood takes 18% of the link, for a limit of 29.5%. Unchecked it takes 36% |
+| `saved_again_ms` left out slow saves | The report's `last_slow_save_ms` leaves out none, and decides `zones_test.cpp` and `musts.py` | The simulations pass. The real runs of `benchmarks/zones` were not repeated |
+| `NamedHeirs…` lost its limit | The limit is back, as an expected failure | [It fails](bugs/heirs-change-often.md) |
+| `Zones.TheLastOnePlaysOn…` checked no promise | It checks all | Passes |
+| A launch could list its lecture twice | Once | Passes |
+| The generator's stops were spread | A simulated class leaves together | [It does not show the real burst](bugs/K78-crowd-leaves-at-once.md) |
+| `ALoneEdge.Explains…` ran two moments, and `Coincidences` took any slow window | Five moments, and only the burst's windows, under 8% | Pass |
 | `spin` lost liveness and foreign tickets | Unchanged | `Ownership.GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt` and `…OwesNothingToTheTicketsOfAnotherRecord` try both, by seeds and not exhaustively |
 | Browsers pause only after a first save | Unchanged | Only `saving.test.ts` pauses before the ticket, in simulated time |
 
@@ -29,4 +35,5 @@ Probably the zone's old streams and its viewers' handovers filled the reserve's 
 - `convoy load` still excuses a student who is never acknowledged after two replicas' faults, as `--fault` gives no end.
 - One save of 48 may fail on a slow shard, and gathered saves have 800 ms. The [reasons](changed-tests-0.5.0.md) hold.
 - Nothing was done about the failures [by chance](failures-by-chance.md), the means in `LongRoute` and `SimulatorOfEdges`, or the guards that skip tests on older systems.
+- Disaster seeds still do not judge whether going back was justified.
 - The reviewers' other objections stand.

@@ -89,7 +89,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [severed-or-alone](severed-or-alone.md) | A zone cannot tell a cut from the other zones' death | open | time, one refusal, or play that is unsaved until the cut ends |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
-| [slow-cores-refuse-stored-video](slow-cores-refuse-stored-video.md) | An edge on slow cores refuses stored video that a faster one carries | not a bug, as far as it was traced | none |
+| [slow-cores-refuse-stored-video](slow-cores-refuse-stored-video.md) | An edge on slow cores refuses stored video that a faster one carries | open | none |
 | [stalling-server-is-used-again](stalling-server-is-used-again.md) | Edges give new streams to a server that keeps stalling | fixed, but for lectures from a bucket | for 10 s after a stall, the other servers of the zone take the new streams, as far as they have room |
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
 | [stolen-time-breaks-promises](stolen-time-breaks-promises.md) | Hosts that take much of a machine's time break the rate, and delay saves | open | time. No night has passed on separate machines |

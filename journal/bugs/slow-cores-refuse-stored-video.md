@@ -1,6 +1,6 @@
 # An edge on slow cores refuses stored video that a faster one carries
 
-**State:** not a bug, as far as it was traced
+**State:** open
 
 **Cost:** none
 
