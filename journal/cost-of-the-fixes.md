@@ -150,3 +150,16 @@ The slower recovery and the 3,108 handovers are untraced.
 | The cluster's processor seconds | 4,220, 2,582, 2,586 | 2,753, 2,543, 2,727 |
 
 The median processor time, as the host measured it, was 3.8% higher. The zones' fixes came after `f34c14bd`.
+
+`ea7edba6` and `ffb0fa07` then ran likewise, with `SEED=9503`. The second has the notes on replaced places, and avoids stalled stream servers. The host took 43% and 26% during the first pair, and 13% in the fourth run.
+
+| | `ea7edba6` | `ffb0fa07` |
+|---|---|---|
+| Violations | **838,453**, 0, 0 | **491,866**, 0, 0 |
+| Refusals | **623**, 0, 0 | **10**, 0, 0 |
+| First frame, p99, ms | 5,046, 22.4, 21.0 | 856, 22.7, 20.4 |
+| Median recovery, ms | 138, 375, 369 | 1,016, 410, 363 |
+| Slowest recovery, s | 14.9, 1.27, 1.27 | 1.81, 1.30, 1.31 |
+| The cluster's processor seconds | 3,829, 2,714, 2,766 | 3,589, 2,883, 2,679 |
+
+The median processor time was 4% higher, within the old range.

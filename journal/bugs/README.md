@@ -84,7 +84,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [rush-refused-just-freed-slots](rush-refused-just-freed-slots.md) | A rush is refused slots that merges have just freed | open | a few refusals, with up to 2% of the slots free beyond the reserve |
 | [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | open | none |
 | [seed-1402572](seed-1402572.md) | Viewers go back while three returned replicas wait for a fourth | fixed, in the checker | Saving stopped for 14 s, 9 s of them with four of five replicas running. Twelve viewers went back |
+| [seed-2348](seed-2348.md) | A resume after a refused seek is judged against the old place | open | none |
 | [seed-4401491](seed-4401491.md) | A start is late when a stream server and then its edge go deaf | not reproduced | One first frame after 683 ms |
+| [seed-6300](seed-6300.md) | On a full server of ten slots, a booked viewer was let go and stalled | open | none |
 | [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | partly fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [severed-or-alone](severed-or-alone.md) | A zone cannot tell a cut from the other zones' death | open | time, one refusal, or play that is unsaved until the cut ends |
