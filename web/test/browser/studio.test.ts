@@ -14,6 +14,7 @@ import { assertAccessible, plainFrame } from "./study.js";
 import { chromiumOnly, FRAMES_IN_ONE_PROCESS, launchBrowser, until, Viewer } from "./viewer.js";
 
 const IN_A_FRAME = chromiumOnly("a click in another site's frame");
+const TWO_BATCHES_OF_NOTES_MS = 22_000;
 const UPLOAD_BYTES_S = 2 << 20;
 
 let cluster: Cluster;
@@ -166,12 +167,16 @@ test(
 
     const classmates = [student];
     await press(frame, "Edit", "These figures appear once five students");
+    // Figures that were read in the middle of the fifth viewing would not change by its rest.
+    await press(frame, "← All lectures");
     for (const name of ["bea", "cy", "di", "eve"]) {
       const [classmate, theirs] = await launch(name, { course: "17" });
       await theirs.getByText("<b>Eigenvalues</b>").click();
       await theirs.waitForFunction(() => painted.at(-1)?.frame === 174);
       classmates.push(classmate);
     }
+    await sleep(TWO_BATCHES_OF_NOTES_MS);
+    await press(frame, "Edit");
     await frame.getByText("reached the end: 5.").waitFor({ timeout: 120_000 });
     await frame.locator("#watched").getByText("most: 2, at 0:05").waitFor();
     assert((await frame.locator("#watched path").boundingBox())!.height > 50);
