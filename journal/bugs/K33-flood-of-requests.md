@@ -10,4 +10,4 @@ Any order that favours one favours the other. Turns by address would help only w
 
 **Unread connections.** What sixteen of them hold is bounded: [512 KiB and 4 s of frames each](unread-lead-ins.md). At 4 Mbit/s that comes to 40 MiB by arithmetic, for a student who is signed in and can be signed out. Sixteen slow readers of the same lecture need the same room.
 
-**Test.** `KnownBugOfFloods.ANewcomerWaitsBehindAFloodOfRequestsFromItsOwnAddress`.
+**Test.** None. One expected all 200 requests of a flood to be answered before a newcomer's. Under the sanitizers only 30 were, so it did not show the bug every time, and was taken out.
