@@ -452,8 +452,9 @@ TEST_F(Saving, ANewSittingThatEndsAtAReplacedFrameGoesFirst) {
 
 // As when the student takes an offer. A player with no stamps cannot say so.
 TEST_F(Saving, AReplacedPlaceIsKeptAgainIfItsPlayerAsksForThat) {
-  for (wire::Save again : {wire::Save{.position = 100, .from = 100, .paused_ago = 1min, .stamp = 0},
-                           wire::Save{.position = 100}}) {
+  for (const wire::Save& again :
+       {wire::Save{.position = 100, .from = 100, .paused_ago = 1min, .stamp = 0},
+        wire::Save{.position = 100}}) {
     Client& laptop = watch_and_save(100);
     reload(std::nullopt, 0);
     send(laptop, again);
