@@ -7,6 +7,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed where [a cookie](../one-time-links.md) can be kept | Where storage and cookies are denied, Back signs the student out. |
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | open | time |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
+| [bucket-conversion-timed-out](bucket-conversion-timed-out.md) | Two tests of the studio gave up waiting for a conversion | open | none |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | fixed for a full link, and open for a full core | streams, and on that core some refusals |
 | [capacity-that-vanishes](capacity-that-vanishes.md) | Links and processors that hold less than they seemed to | open | none |
 | [changes-never-pass-failing-studio](changes-never-pass-failing-studio.md) | nginx did not pass over a studio that answered 503 to a POST | partly fixed | the proxy's settings must be written again. A creation without a `key` that is sent again may leave an empty upload |
