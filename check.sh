@@ -42,9 +42,10 @@ fi
 
 if touches '^(src|tests/end_to_end)/'; then test_clusters; fi
 if touches '^(packaging|scripts/hosts|tests/shipping)/'; then test_shipping; fi
-steps=()
-if touches '^(src/adapters/(media|s3|sandbox|uploads)|src/app/studio|src/protocol/viewings|tests/library)/'; then steps+=(test_bucket); fi
-if touches '^(web|src/app/site|src/protocol/wire)/'; then steps+=(test_browsers); fi
-side_by_side "${steps[@]}"
+if touches '^(src/adapters/(media|s3|sandbox|uploads)|src/app/studio|src/protocol/viewings|tests/library)/'; then
+  test_bucket
+  test_studios
+fi
+if touches '^(web|src/app/site|src/protocol/wire)/'; then test_browsers; fi
 if touches '^tests/open_bugs/'; then test_open_bugs; fi
 say "The change passed"

@@ -67,4 +67,4 @@ build() {
 }
 
 # run_ctest FOLDER [OPTION...]
-run_ctest() { ctest --test-dir "$@" --output-on-failure --no-tests=error --timeout 900 --progress; }
+run_ctest() { ctest --output-on-failure --no-tests=error --timeout 900 --progress --test-dir "$@"; }

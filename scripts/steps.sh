@@ -74,7 +74,13 @@ test_shipping() {
 
 test_bucket() {
   say "Lectures in a real S3 server"
-  CORES=$cores tests/library/run build
+  tests/library/run build "$(((cores + 7) / 8))" bucket
+}
+
+# Conversions give way to all other work, so they would starve on cores that another step keeps busy.
+test_studios() {
+  say "Studios, with a folder and with a bucket"
+  tests/library/run build "$(((cores + 4) / 5))" studio own_library viewings
 }
 
 test_browsers() {
@@ -87,24 +93,21 @@ test_open_bugs() {
   tests/open_bugs/run
 }
 
-# They mostly wait, so a large machine runs three at once, each on cores of its own, of which it
-# keeps two thirds busy at most. The browsers begin when the bucket has only its idlest tests left.
+# The first three mostly wait, so a large machine runs them at once, each on cores of its own.
 test_on_the_clock() {
   if ((cores < 32)); then
     test_clusters
     test_shipping
-    side_by_side test_bucket test_browsers
+    test_bucket
   else
-    side_by_side bucket_apart others_apart
+    side_by_side clusters_apart shipping_apart bucket_apart
   fi
-}
-clusters_apart() { on_cores 0 14 test_clusters; }
-shipping_apart() { on_cores 14 20 test_shipping; }
-bucket_apart() { on_cores 20 32 test_bucket; }
-others_apart() {
-  side_by_side clusters_apart shipping_apart
+  test_studios
   test_browsers
 }
+clusters_apart() { on_cores 0 18 test_clusters; }
+shipping_apart() { on_cores 18 24 test_shipping; }
+bucket_apart() { on_cores 24 32 test_bucket; }
 
 # on_cores FROM TO STEP keeps a step to that slice of the cores that this process may use.
 on_cores() (

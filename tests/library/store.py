@@ -11,6 +11,7 @@ import socket
 import subprocess
 import threading
 import time
+import unittest
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -24,6 +25,12 @@ def wait_until(what, condition, seconds=90):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.1)
     return result
+
+
+def one_part(_loader, classes, _pattern):
+    """For `load_tests`. With PART=2/4, every fourth test from the second on."""
+    part, parts = map(int, os.environ.get("PART", "1/1").split("/"))
+    return unittest.TestSuite([test for each in classes for test in each][part - 1 :: parts])
 
 
 def free_ports(count):

@@ -5,7 +5,6 @@ import concurrent.futures
 import copy
 import itertools
 import json
-import os
 import re
 import shutil
 import signal
@@ -20,7 +19,7 @@ import urllib.error
 import zlib
 from pathlib import Path
 
-from store import Cluster, Distance, Meddler, Store, wait_until
+from store import Cluster, Distance, Meddler, Store, one_part, wait_until
 
 CONVOY, WEED = (str(Path(name).resolve()) for name in sys.argv[1:3])
 # The studio asks these on a timer, whatever happens to lectures.
@@ -927,11 +926,6 @@ class BucketTest(unittest.TestCase):
         self.assertFalse([log for log in cluster.folder.rglob("*.log") if b"cannot play lecture" in log.read_bytes()])
 
 
-def load_tests(_loader, classes, _pattern):
-    """With PART=2/4, every fourth test from the second on."""
-    part, parts = map(int, os.environ.get("PART", "1/1").split("/"))
-    return unittest.TestSuite([test for each in classes for test in each][part - 1 :: parts])
-
-
 if __name__ == "__main__":
+    load_tests = one_part
     unittest.main(argv=sys.argv[:1] + sys.argv[3:])

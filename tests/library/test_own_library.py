@@ -11,7 +11,7 @@ import unittest
 from unittest import mock
 
 import test_studio
-from store import Meddler, free_ports, wait_until
+from store import Meddler, free_ports, one_part, wait_until
 
 LATER = "2999-01-01T00:00Z"
 STUDIO_HELPERS = {name: value for name, value in vars(test_studio.InAFolder).items() if not name.startswith("test_")}
@@ -453,4 +453,5 @@ class InABucket(InAFolder):
 
 
 if __name__ == "__main__":
+    load_tests = one_part
     unittest.main(argv=sys.argv[:1] + sys.argv[3:])

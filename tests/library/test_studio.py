@@ -18,7 +18,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
-from store import Cluster, Meddler, Store, free_ports, wait_until
+from store import Cluster, Meddler, Store, free_ports, one_part, wait_until
 
 CONVOY, WEED = map(os.path.abspath, sys.argv[1:3])
 PART = {"Content-Type": "application/offset+octet-stream"}
@@ -742,4 +742,5 @@ class InABucket(InAFolder):
 
 
 if __name__ == "__main__":
+    load_tests = one_part
     unittest.main(argv=sys.argv[:1] + sys.argv[3:])

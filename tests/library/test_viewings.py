@@ -17,7 +17,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
-from store import KEY, SECRET, Cluster, Store, free_ports, wait_until
+from store import KEY, SECRET, Cluster, Store, free_ports, one_part, wait_until
 
 CONVOY, WEED = map(os.path.abspath, sys.argv[1:3])
 WEB = Path(__file__).resolve().parents[2] / "web"
@@ -157,4 +157,5 @@ class InABucket(unittest.TestCase):
 
 
 if __name__ == "__main__":
+    load_tests = one_part
     unittest.main(argv=sys.argv[:1] + sys.argv[3:])
