@@ -1,12 +1,14 @@
-# A resume after a refused seek is judged against the old place
+# A resume after a refused seek was judged against the old place
 
-**State:** open
+**State:** fixed
 **Cost:** none
 
 Seed 2348 found it at b530689b, in a disaster. A viewer who had seen no frame sought frame 592, was refused, paused, and resumed. The player showed 592, and the checker wanted 0.
 
-**Cause, by reading.** After a refusal the checker expects the old place. The C++ player keeps the seek through a pause, and names it again to the checker at a retry, but not at a resume. So this looks like a false alarm.
+**Cause.** It was a false alarm. After a refusal the checker expects the old place. With no video to fall back on, the C++ player keeps the seek, but named it again to the checker only at a retry.
 
-**No fix was tried.** `Viewing::resume` should name the seek, as `retry_jump` does.
+**Fix.** A pause, a change of speed and a stop name it too. The resume would be too late, as the pause saves that place, and may be admitted there.
 
-**Test.** `KnownBug.EachOfTheseSeedsHasItsOneProblem`. The random seeds leave that one run out.
+**Left, by reading.** The checker works out a skip's target by itself, so a skip in that same state would be judged from the old place. No seed has shown that.
+
+**Tests.** `ASeekThatOutlastsItsRefusal.*`, and the seed.

@@ -15,8 +15,7 @@ struct OpenBug {
   const char* problem;
 };
 
-constexpr std::array<OpenBug, 2> kOpenBugs{{
-    {2348, "disaster", "frame 592 on the screen, where 0 was due"},
+constexpr std::array<OpenBug, 1> kOpenBugs{{
     {6300, "ten-slots", "no frame on the screen for 1.371 s"},
 }};
 

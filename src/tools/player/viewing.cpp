@@ -36,6 +36,7 @@ std::optional<Frame> Viewing::unsaved_position() const {
 
 void Viewing::pause(Time now) {
   if (paused()) return;
+  restate_refused_jump(now);
   context_.events.on_pause(now);
   connect_at_ = Time::min();
   mode_ = Mode::kPaused;
@@ -68,11 +69,13 @@ void Viewing::skip(Time now, std::int64_t frames) {
 
 void Viewing::set_speed(Time now, SpeedPercent speed) {
   if (speed == this->speed()) return;
+  restate_refused_jump(now);
   context_.events.on_speed(now, speed);
   move(now, position(), speed, !paused());
 }
 
 void Viewing::stop(Time now) {
+  restate_refused_jump(now);
   context_.events.on_stop(now);
   close(now, position());
 }
@@ -232,11 +235,16 @@ void Viewing::retry_jump(Time now, const Jump& jump) {
     context_.events.on_play(now, lecture_, jump.target, jump.speed);
   } else {
     context_.events.on_resume(now);
-    if (jump.speed != speed_) context_.events.on_speed(now, jump.speed);
-    if (jump.target && jump.target != screen_.position())
-      context_.events.on_seek(now, *jump.target);
+    restate_refused_jump(now);
   }
   jump.books() ? begin_jump(now, jump) : ask_jump(now, jump);
+}
+
+void Viewing::restate_refused_jump(Time now) {
+  if (!admitted() || !jump_ || !jump_->refused() || jump_->optional()) return;
+  if (jump_->speed != speed_) context_.events.on_speed(now, jump_->speed);
+  if (jump_->target && jump_->target != screen_.position())
+    context_.events.on_seek(now, *jump_->target);
 }
 
 void Viewing::halt(Time now) {

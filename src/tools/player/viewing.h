@@ -106,6 +106,8 @@ class Viewing : private Feed::Listener {
   void on_booked(Time now, Frame from);
   void ask_jump(Time now, const Jump& jump, std::optional<Frame> book_from = std::nullopt);
   void retry_jump(Time now, const Jump& jump);
+  // Whoever has heard of its refusal takes it for dropped, so it is reported again when it is used.
+  void restate_refused_jump(Time now);
   void back_off(Time now, Duration at_least, bool outage = false);
   void keep_fed(Time now);
   void extend(Time now, Duration patience);

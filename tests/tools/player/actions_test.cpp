@@ -165,6 +165,37 @@ TEST_F(Actions, ARefusedSeekLeavesTheOldStreamPlaying) {
   EXPECT_LT(a.saves.back().position, 5000);
 }
 
+// No video was playing before it, so the player keeps it.
+class ASeekThatOutlastsItsRefusal : public PlayerTest {
+ protected:
+  ASeekThatOutlastsItsRefusal() {
+    watch(0, 50);
+    player->pause(now());
+    player->resume(now());
+    player->seek(now(), 5000);
+    wait(200ms);
+    a.refuse(wire::RefusalReason::kNoSlot);
+    wait();
+  }
+  void on_seek(Time, Frame target) override { notes.push_back(std::to_string(target)); }
+  void expect_restated() { EXPECT_THAT(notes, ElementsAre("5000", "no_slot", "5000")); }
+};
+
+TEST_F(ASeekThatOutlastsItsRefusal, IsReportedAgainAtAPause) {
+  player->pause(now());
+  expect_restated();
+}
+
+TEST_F(ASeekThatOutlastsItsRefusal, IsReportedAgainAtAChangeOfSpeed) {
+  player->set_speed(now(), 75);
+  expect_restated();
+}
+
+TEST_F(ASeekThatOutlastsItsRefusal, IsReportedAgainAtAStop) {
+  player->stop(now());
+  expect_restated();
+}
+
 TEST_F(Actions, FramesOfAnOvertakenSeekAreNeverShown) {
   watch(0, 10);
   player->seek(now(), 5000);
