@@ -1,6 +1,6 @@
-# An edit of a backup opens a lecture that was hidden since
+# An edit of a backup opened a lecture that was hidden since
 
-**State:** open
+**State:** partly fixed
 
 **Cost:** none
 
@@ -8,6 +8,11 @@
 
 **Cause.** Editions' numbers come from the clock, so an edit that does not ask the cluster is above the closing, though it does not follow from it.
 
-**Left.** No fix was tried. A description could be held to the closing that it carries, in place of its number, but nodes and commands would all have to judge so, also of earlier releases' edits. The manual warns against such an edit.
+**Fix.** The command also goes by the closing that a description carries. If the cluster knows a later one, of the backup's generation or after, the lecture is hidden and named.
 
-**Test.** `test_known_bug_an_edit_of_a_backup_opens_what_was_hidden_since` in `tests/library/test_own_library.py`.
+**Left.** Nodes still go by the number, so the lecture is open between the restore and the command. The rule was kept out of them: an edit by 0.4.0 drops the closing,
+and nodes would then refuse a sound lecture. An edit that is itself a closing takes the place of the cluster's last one as soon as a node reads it, and the lecture stays open.
+So does one whose closing is of a generation before the library's, as when that lecture alone is put back. Making `--media` ask the cluster would not reach an edit on another machine, and would refuse edits of a trial copy.
+
+**Test.** `test_an_edit_of_a_backup_opens_nothing_that_was_hidden_since` and `test_edits_in_a_later_generation_do_not_pass_for_those_of_a_backup` in `tests/library/test_own_library.py`.
+`test_known_bug_a_closing_in_a_backup_opens_what_was_hidden_since` shows what is left.

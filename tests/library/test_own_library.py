@@ -150,26 +150,56 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.await_status(self.teacher, lecture, 200)
         self.assertEqual(self.watch(self.student, lecture).status, 403)
 
-    def test_known_bug_an_edit_of_a_backup_opens_what_was_hidden_since(self):
-        """journal/bugs/edited-backup-opens-hidden.md"""
-        lecture = self.lecture()
+    def test_an_edit_of_a_backup_opens_nothing_that_was_hidden_since(self):
+        lecture, reopened = self.ingest(), self.ingest()
+        for release in LATER, "now":
+            self.cluster.run("lectures", "edit", reopened, "--release", release)
         backup = self.back_up()
-        self.assertTrue(self.edit(lecture, {"release": "never"}).json["confirmed"])
-        self.cluster.run("lectures", "edit", lecture, "--title", "New", "--media", backup)
+        self.cluster.run("lectures", "edit", lecture, "--release", LATER)
+        for each in lecture, reopened:
+            self.cluster.run("lectures", "edit", each, "--title", "New", "--media", backup)
+        for _ in range(2):  # The second time, the closing is of an earlier generation.
+            self.put_back(backup)
+            told = self.cluster.run("lectures", "restored").stderr
+            self.assertEqual([f"Lecture {each}," in told for each in (lecture, reopened)], [True, False])
+            self.await_status(self.teacher, lecture, 200)
+            self.assertEqual(self.watch(self.student, lecture).status, 403)
+        self.await_status(self.student, reopened, 200)
+
+    def test_edits_in_a_later_generation_do_not_pass_for_those_of_a_backup(self):
+        lecture = self.ingest()
+        for release in LATER, "now":
+            self.cluster.run("lectures", "edit", lecture, "--release", release)
+        for _ in range(2):
+            for title in range(17):  # More than a description shows.
+                self.assertEqual(self.edit(lecture, {"title": str(title)}).status, 200)
+            self.assertNotIn(f"Lecture {lecture},", self.cluster.run("lectures", "restored").stderr)
+        self.await_status(self.student, lecture, 200)
+
+    def test_known_bug_a_closing_in_a_backup_opens_what_was_hidden_since(self):
+        """journal/bugs/edited-backup-opens-hidden.md"""
+        lecture = self.ingest("--course", "other")
+        backup = self.back_up()
+        self.cluster.run("lectures", "edit", lecture, "--release", LATER)
+        self.cluster.run("lectures", "edit", lecture, "--remove-course", "other", "--media", backup)
         self.put_back(backup)
         self.cluster.run("lectures", "restored")
         self.await_status(self.student, lecture, 200)
 
-    def test_known_bug_a_deleted_lecture_is_back_unnamed_after_an_earlier_generation(self):
-        """journal/bugs/deleted-lecture-returns-unnamed.md"""
-        lecture = self.lecture()
-        self.lecture()
+    def test_a_deleted_lecture_that_is_back_is_named_after_earlier_generations(self):
+        deleted = [self.ingest(), self.ingest()]
+        self.ingest()
         backup = self.back_up()
-        self.cluster.run("lectures", "remove", lecture)
-        self.cluster.run("lectures", "restored")
+        for lecture in deleted:
+            self.cluster.run("lectures", "remove", lecture)
+        for _ in range(2):
+            self.assertNotIn("is back", self.cluster.run("lectures", "restored").stderr)
         self.put_back(backup)
-        self.assertNotIn(f"Lecture {lecture},", self.cluster.run("lectures", "restored").stderr)
-        self.await_status(self.student, lecture, 200)
+        told = self.cluster.run("lectures", "restored").stderr
+        for lecture in deleted:
+            self.assertRegex(told, f"Lecture {lecture},.* is back")
+            self.await_status(self.student, lecture, 200)
+        self.assertNotIn("is back", self.cluster.run("lectures", "restored").stderr)
 
     def test_known_bug_an_id_is_used_again_where_no_node_answers_or_has_its_disk(self):
         """journal/bugs/K20-restore-while-down-reuses-id.md"""
@@ -340,8 +370,8 @@ class InABucket(InAFolder):
     test_a_restore_opens_nothing_after_any_number_of_closings = None  # It copies folders.
     test_known_bug_an_id_is_used_again_where_no_node_answers_or_has_its_disk = None
     test_a_backup_that_lacks_its_identity_opens_nothing = None  # A bucket's log has it too.
-    test_known_bug_a_deleted_lecture_is_back_unnamed_after_an_earlier_generation = None
-    test_known_bug_an_edit_of_a_backup_opens_what_was_hidden_since = None
+    test_an_edit_of_a_backup_opens_nothing_that_was_hidden_since = None  # Only a folder can be edited apart.
+    test_known_bug_a_closing_in_a_backup_opens_what_was_hidden_since = None
 
     def back_up(self):
         backup = self.folder / self.course

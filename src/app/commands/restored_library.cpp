@@ -38,56 +38,104 @@ Reading read_restored(const Storage& storage, LectureId id) try {
                   error.what()));
 }
 
-// False if it has to read again, as what it read may be from before the restore.
-bool keep_closing(const Storage& storage, const Config& cluster, LectureId id,
-                  const Editions& known, EditionNumber generation) {
-  const auto [lecture, stamp] = read_restored(storage, id);
-  if (!lecture) return storage.confirm_read(id, stamp);
-  const auto newest = known.lectures.find(id);
-  const bool put_back = newest != known.lectures.end() && newest->second.removed &&
-                        lecture->precedes(newest->second.closed);
-  if (put_back)
-    fmt::print(stderr, "Lecture {}, {:?}, was deleted after the backup, and is back.\n", id,
-               lecture->title);
-  if (!lecture->precedes(known.closing_of(id))) return put_back || storage.confirm_read(id, stamp);
-  const Edition hidden = hide(storage, id, generation);
-  fmt::print(stderr,
-             "Lecture {}, {:?}, was closed to some students after the backup. It is now hidden "
-             "from all, until it is released again.\n",
-             id, lecture->title);
-  if (hidden.closed == hidden.number) announce_closing(cluster, id, hidden);
-  return true;
-}
+// Takes the closings and deletions that the cluster knows over into a new generation.
+class ClosingKeeper {
+ public:
+  ClosingKeeper(const Storage& storage, const Config& cluster, const Editions& known)
+      : storage_(storage),
+        cluster_(cluster),
+        known_(known),
+        backups_generation_(
+            storage.changed_between(std::nullopt, storage.change_mark()).editions.generation) {}
 
-// An edge that confirms the generation has heard these too. Nodes refuse any lecture that a lagging
-// or failed read hides from this, until it is run again. False if it knows that it may have missed
-// one.
-bool keep_closings(const Storage& storage, const Config& cluster, const Editions& known,
-                   EditionNumber generation) {
-  std::set<LectureId> kept;
-  const auto keep = [&](LectureId id) {
-    if (!kept.insert(id).second) return;
-    uploads::outwait_lag(fmt::format("a new description of lecture {}", id),
-                         [&] { return keep_closing(storage, cluster, id, known, generation); });
-  };
-  for (const auto& [id, edition] : known.lectures) {
-    if (edition.closed != 0) keep(id);
+  // Before the generation begins, so an edge that confirms it has heard these too. Nodes refuse any
+  // lecture that a lagging or failed read hides from this, until it is run again. False if it knows
+  // that it may have missed one.
+  bool keep_closings(EditionNumber generation) {
+    std::set<LectureId> kept;
+    const auto keep = [&](LectureId id) {
+      if (!kept.insert(id).second) return;
+      uploads::outwait_lag(fmt::format("a new description of lecture {}", id),
+                           [&] { return keep_closing(id, generation); });
+    };
+    for (const auto& [id, edition] : known_.lectures) {
+      if (edition.closed != 0) keep(id);
+    }
+    if (std::ranges::includes(kept, std::views::keys(known_.closings))) return true;
+    CatalogueScanner scanner(storage_);
+    scanner.learn({.closings = known_.closings});
+    const auto catalogue = scanner.scan();
+    for (const LectureId id : catalogue->behind) {
+      if (known_.closing_of(id) != 0) keep(id);
+    }
+    for (const auto* shelf : {&catalogue->lectures, &catalogue->binned}) {
+      for (const auto& [id, lecture] : *shelf) {
+        if (lacks_closing(*lecture)) keep(id);
+      }
+    }
+    if (catalogue->trouble) {
+      fmt::print(stderr,
+                 "Not every lecture was checked: {}. Nodes refuse any that was closed after the "
+                 "backup, until you run this again.\n",
+                 *catalogue->trouble);
+    }
+    return !catalogue->trouble;
   }
-  if (std::ranges::includes(kept, std::views::keys(known.closings))) return true;
-  CatalogueScanner scanner(storage);
-  scanner.learn({.closings = known.closings});
-  const auto catalogue = scanner.scan();
-  for (const LectureId id : catalogue->behind) {
-    if (known.closing_of(id) != 0) keep(id);
+
+  // Once the generation has begun. Nodes then forget deletions, and a later restore needs those
+  // that this one has not undone.
+  bool repeat_deletions(EditionNumber generation) const try {
+    for (EditionNumber number = number_after(generation); const LectureId id : still_deleted_) {
+      announce_closing(cluster_, id, {.number = number, .closed = number, .removed = true});
+      ++number;
+    }
+    return true;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "A later restore may not name the deleted lectures that it puts back: {}\n",
+               error.what());
+    return false;
   }
-  if (catalogue->trouble) {
+
+ private:
+  // An edit of a backup is numbered above a closing that it has not been through. But all that have
+  // been through one carry it, until their library's next generation.
+  bool lacks_closing(const Lecture& lecture) const {
+    const EditionNumber closing = known_.closing_of(lecture.id);
+    return lecture.precedes(closing) ||
+           (lecture.edition.number != 0 && closing >= backups_generation_ &&
+            lecture.edition.closed < closing && !lecture.edits_since(closing));
+  }
+
+  // False if it has to read again, as what it read may be from before the restore.
+  bool keep_closing(LectureId id, EditionNumber generation) {
+    const auto [lecture, stamp] = read_restored(storage_, id);
+    const auto newest = known_.lectures.find(id);
+    const bool deleted = newest != known_.lectures.end() && newest->second.removed;
+    if (!lecture) {
+      const bool sure = storage_.confirm_read(id, stamp);
+      if (sure && deleted) still_deleted_.insert(id);
+      return sure;
+    }
+    const bool put_back = deleted && lecture->precedes(newest->second.closed);
+    if (put_back)
+      fmt::print(stderr, "Lecture {}, {:?}, was deleted after the backup, and is back.\n", id,
+                 lecture->title);
+    if (!lacks_closing(*lecture)) return put_back || storage_.confirm_read(id, stamp);
+    const Edition hidden = hide(storage_, id, generation);
     fmt::print(stderr,
-               "Not every lecture was checked: {}. Nodes refuse any that was closed after the "
-               "backup, until you run this again.\n",
-               *catalogue->trouble);
+               "Lecture {}, {:?}, was closed to some students after the backup. It is now hidden "
+               "from all, until it is released again.\n",
+               id, lecture->title);
+    if (hidden.closed == hidden.number) announce_closing(cluster_, id, hidden);
+    return true;
   }
-  return !catalogue->trouble;
-}
+
+  const Storage& storage_;
+  const Config& cluster_;
+  const Editions& known_;
+  const EditionNumber backups_generation_;
+  std::set<LectureId> still_deleted_;
+};
 
 // It would pass for another library, whose adoption makes the cluster drop every closing.
 void require_identity(const Storage& storage) {
@@ -112,16 +160,18 @@ bool take_restored_library(const Storage& storage, const std::optional<Config>& 
         "Start the cluster and run this again, before you add or edit any lecture");
   }
   const Editions& known = *heard;
+  std::optional<ClosingKeeper> keeper;
   bool checked_all = true;
   const EditionNumber generation =
       storage.begin_generation(known.highest(), known.last_lecture(), [&](EditionNumber next) {
         if (cluster && known.agrees_with(storage.identity(storage.change_mark())))
-          checked_all = keep_closings(storage, *cluster, known, next);
+          checked_all = keeper.emplace(storage, *cluster, known).keep_closings(next);
       });
   fmt::print(stderr, "Began a new generation: nodes take {} as it is now.\n", storage.name());
   const bool told = !cluster || tell_edges_of_generation(*cluster, generation,
                                                          storage.identity(storage.change_mark()));
-  return told && checked_all;
+  const bool repeated = !keeper || keeper->repeat_deletions(generation);
+  return told && checked_all && repeated;
 }
 
 }  // namespace convoy::media
