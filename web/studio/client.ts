@@ -170,9 +170,11 @@ export class Client {
     const versionIn = (lecture: Lecture): string | undefined =>
       lecture.caption_versions?.[language];
     const now = JSON.parse(await this.ask("GET", `studio/lectures/${seen.id}`)) as Lecture;
+    // A studio of 0.5.0 gives no versions, so only the revision can tell.
     const untouched =
-      versionIn(now) === versionIn(seen) ||
-      (this.ownCaptions.has(key) && versionIn(now) === this.ownCaptions.get(key));
+      now.caption_versions !== undefined &&
+      (versionIn(now) === versionIn(seen) ||
+        (this.ownCaptions.has(key) && versionIn(now) === this.ownCaptions.get(key)));
     const old = untouched ? now : this.afterOwnChanges(seen);
     const changed = await this.change(
       file ? "PUT" : "DELETE",

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { readChapters, writeChapters } from "../studio/chapter-text.js";
-import { Client } from "../studio/client.js";
+import { Client, type Lecture } from "../studio/client.js";
 import { reorder } from "../studio/order.js";
 
 test("chapters read back from their text to the frame", () => {
@@ -43,4 +43,12 @@ test("a proxy that leaves a request unanswered is asked once more", async (t) =>
   );
   const client = new Client(["data:,answer#"], "token", "C", "", new AbortController().signal);
   assert.equal(await client.ask("GET", "studio/course"), "answer");
+});
+
+test("where a studio gives no versions of captions, a change names the revision that was seen", async (t) => {
+  const client = new Client([], "token", "C", "", new AbortController().signal);
+  const ask = t.mock.method(client, "ask", () => Promise.resolve('{"id": 1, "revision": "8"}'));
+  await client.changeCaptions({ id: 1, revision: "7" } as Lecture, "en");
+  const [method, , fields] = ask.mock.calls.at(-1)!.arguments;
+  assert.deepEqual([method, fields?.revision], ["DELETE", "7"]);
 });
