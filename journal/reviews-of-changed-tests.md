@@ -12,7 +12,7 @@ Reviewers (models) who wrote none of them read each. These are their objections 
 | `AnEdgeWhoseLinkCollapses…` | It allows 99 viewers to go back, where three do, so it does not guard that gain |
 | `studio.test.ts`'s plot | Not reviewed. It failed once, by reading because the teacher's page read the figures between the fifth student's two batches of notes, and one student's change is held back. It now reads them 22 s after that viewing, and expects the same |
 | The lockstep model | Its store has no notes, so the comparison with `spin` never meets a replaced place |
-| The search in scripts without spaces | A full stop no longer divides a word. A phrase over three cues, and a character with a variation selector, were found before and are not now |
+| The search in scripts without spaces | A full stop no longer divides a word |
 
 ## Arguments that a bug has no fix
 

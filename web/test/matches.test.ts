@@ -28,3 +28,10 @@ test("the characters of a word without spaces must be in a row", () => {
   assert.deepEqual(found("数学", "今天讲数学", "同学们好", "数据", "学数"), ["今天讲数学"]);
   assert.deepEqual(found("数学", "讲数\n学", "讲数", "学的历史"), ["讲数\n学", "讲数"]);
 });
+
+test("such a word may fill a passage, and a variation selector does not divide it", () => {
+  const texts = ["我们", "机器", "学习", "方", "法很", "好"];
+  assert.deepEqual(found("们机器学习方法", ...texts), ["我们"]);
+  assert.deepEqual(found("们机器学习方法很好", ...texts), []);
+  assert.deepEqual(found("葛城", "葛\u{E0100}城市"), ["葛\u{E0100}城市"]);
+});

@@ -98,14 +98,18 @@ std::map<Frame, std::string> passages_with(std::span<const Sought> words,
   const std::vector<Line> lines = lines_of(stretch);
   std::vector<LineSet> places;  // Of each word.
   LineSet with_any = 0;
-  LineSet run_into = 0;  // By a word from the line before.
+  std::vector<LineSet> run_into(lines.size());  // By the words that begin in each line.
+  std::vector<std::string_view> terms(lines.size());
+  std::ranges::transform(lines, terms.begin(), &Line::terms);
   for (const Sought& word : words) {
     LineSet& its = places.emplace_back();
     for (std::size_t at = 0; at < lines.size(); ++at) {
       if (word.is_in(lines[at].terms)) its |= run_of(at, at + 1);
-      if (at + 1 < lines.size() && word.is_across(lines[at].terms, lines[at + 1].terms)) {
+      const std::size_t following = std::min(kCuesOfAPassage, lines.size() - at) - 1;
+      if (const auto more =
+              word.runs_into(terms[at], std::span(terms).subspan(at + 1, following))) {
         its |= run_of(at, at + 1);
-        run_into |= run_of(at + 1, at + 2);
+        run_into[at] |= run_of(at + 1, at + 1 + more);
       }
     }
     if (its == 0) return {};
@@ -119,10 +123,10 @@ std::map<Frame, std::string> passages_with(std::span<const Sought> words,
     const std::size_t furthest = std::min(first + kCuesOfAPassage, lines.size());
     std::size_t end = first + 1;
     while (end < furthest && !has_all(run_of(first, end))) ++end;
-    if (has_all(run_of(first, end)) && !has_all(run_of(first + 1, end)))
-      found.emplace(lines[first].frame,
-                    text_of(lines, (run_of(first, end) & with_any) |
-                                       (run_of(first + 1, end + 1) & run_into)));
+    if (!has_all(run_of(first, end)) || has_all(run_of(first + 1, end))) continue;
+    LineSet shown = run_of(first, end) & with_any;
+    for (std::size_t at = first; at < end; ++at) shown |= run_into[at];
+    found.emplace(lines[first].frame, text_of(lines, shown));
   }
   return found;
 }

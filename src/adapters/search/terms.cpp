@@ -146,11 +146,18 @@ bool Sought::is_in(std::string_view terms) const {
   return ::memmem(terms.data(), terms.size(), spaced_.data(), spaced_.size()) != nullptr;
 }
 
-bool Sought::is_across(std::string_view terms, std::string_view next) const {
-  if (!stands_alone(std::string_view(spaced_).substr(1))) return false;
+std::size_t Sought::runs_into(std::string_view terms,
+                              std::span<const std::string_view> next) const {
+  if (!stands_alone(std::string_view(spaced_).substr(1))) return 0;
+  // Neither side of the cue's end is long enough to hold it alone.
   const std::size_t reach = spaced_.size() - 1;
-  return is_in(std::string(terms.substr(terms.size() - std::min(reach, terms.size())))
-                   .append(next.substr(1, reach - 1)));
+  std::string around(terms.substr(terms.size() - std::min(reach, terms.size())));
+  const std::size_t longest = around.size() + reach - 1;
+  for (std::size_t taken = 0; taken < next.size() && around.size() < longest;) {
+    around += next[taken++].substr(1, longest - around.size());
+    if (is_in(around)) return taken;
+  }
+  return 0;
 }
 
 std::string Sought::pattern() const {

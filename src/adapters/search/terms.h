@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -34,8 +35,9 @@ class Sought {
   static std::vector<Sought> in(std::string_view query);
 
   bool is_in(std::string_view terms) const;
-  // Whether it begins in one cue's terms, and ends in the next one's.
-  bool is_across(std::string_view terms, std::string_view next) const;
+  // If it begins in one cue's terms and ends in a later one's, how many of the `next` it takes.
+  // Otherwise 0.
+  std::size_t runs_into(std::string_view terms, std::span<const std::string_view> next) const;
   // In the query language of SQLite's FTS5. It may match more than is_in() does.
   std::string pattern() const;
 

@@ -136,6 +136,23 @@ TEST_F(CaptionIndexTest, SuchAWordMayBeDividedByALineOrACue) {
   EXPECT_EQ(search("数学", all).lectures.at(0).moments.at(0).text, "现在 讲 数 学的历史");
 }
 
+TEST_F(CaptionIndexTest, SuchAWordMayFillAPassage) {
+  // It begins in the last cue of a stretch's own.
+  const Lectures all{lecture(
+      1, {"a", "b", "c", "d", "e", "f", "g", "我们", "机器", "学习", "方", "法很", "好", "机器"})};
+  EXPECT_THAT(seconds("机器学习方法", all), ElementsAre(8));
+  EXPECT_THAT(seconds("们机器学习方法", all), ElementsAre(7));
+  EXPECT_THAT(seconds("们机器学习方法很好", all), IsEmpty());
+  EXPECT_THAT(seconds("机器方法", all), IsEmpty());
+  EXPECT_EQ(search("机器学习方", all).lectures.at(0).moments.at(0).text, "机器 学习 方");
+}
+
+TEST_F(CaptionIndexTest, AVariationSelectorDividesNoWord) {
+  const Lectures all{lecture(1, {"葛\U000E0100城市", "渡辺"})};
+  EXPECT_THAT(seconds("葛城", all), ElementsAre(0));
+  EXPECT_THAT(seconds("渡\uFE00辺", all), ElementsAre(1));
+}
+
 // Or else a search would read every stretch that has its characters.
 TEST(Sought, AsksTheIndexOnceForEachRowOfUpToThreeCharacters) {
   EXPECT_EQ(Sought::in("的的的的学").at(0).pattern(), R"("的的学" "的的的" )");

@@ -13,7 +13,7 @@ const PLAIN_LETTERS: Record<string, string> = {
   þ: "th",
   ς: "σ",
 };
-const LEFT_OUT = /[\u0300-\u036f]|(?=\p{Mn})[\u0590-\u065f]|\u0670|[\u0640\p{Cf}'’]/gu;
+const LEFT_OUT = /[\u0300-\u036f]|(?=\p{Mn})[\u0590-\u065f]|\u0670|[\u0640\p{Cf}\p{VS}'’]/gu;
 const UNSPACED_LETTER =
   /[\p{sc=Han}\p{sc=Hira}\p{sc=Kana}ー\p{sc=Thai}\p{sc=Laoo}\p{sc=Khmr}\p{sc=Mymr}]/u.source;
 const UNSPACED = new RegExp(`${UNSPACED_LETTER}+`, "gu");
@@ -47,7 +47,10 @@ export class Matches {
   /** The lines that have any of the words, in each passage that has them all. */
   among<Line extends { text: string }>(lines: Line[]): Line[] {
     if (this.words.length === 0) return lines;
-    const spoken = lines.map(({ text }, at) => this.foundIn(text, lines[at + 1]?.text));
+    const all = lines.map(({ text }) => spokenIn(text));
+    const spoken = all.map((own, at) =>
+      this.foundIn(own, all.slice(at + 1, at + CUES_OF_A_PASSAGE)),
+    );
     const hasAll = (first: number, end: number): boolean =>
       new Set(spoken.slice(first, end).flat()).size === this.words.length;
     let shownUntil = 0;
@@ -64,15 +67,14 @@ export class Matches {
   markedIn(text: string): (Node | string)[] {
     if (this.words.length === 0) return [text];
     return text.split(/([\p{L}\p{N}\p{M}'’]+)/u).map((part) => {
-      if (this.foundIn(part).length === 0) return part;
+      if (this.foundIn(spokenIn(part)).length === 0) return part;
       return Object.assign(document.createElement("mark"), { textContent: part });
     });
   }
 
-  /** Those that begin in the text. One without spaces may end in the `next`. */
-  private foundIn(text: string, next = ""): string[] {
-    const own = spokenIn(text);
-    const both = `${own} ${spokenIn(next)}`.replace(GAP, "");
-    return this.words.filter((word) => both.slice(0, own.length + word.length - 1).includes(word));
+  /** Those that begin in what one line speaks. One without spaces may end in the `next`. */
+  private foundIn(own: string, next: string[] = []): string[] {
+    const all = [own, ...next.filter(Boolean)].join(" ").replace(GAP, "");
+    return this.words.filter((word) => all.slice(0, own.length + word.length - 1).includes(word));
   }
 }
