@@ -95,3 +95,19 @@ The first guess was the fallback decoder. But in the bad seconds the picture was
 
 All 28 files of browser tests started at once on 32 cores, beside the bucket's tests, and this is the second test of its file. The files that listen now have cores of their own, at least two each,
 and fewer of the others run at once. No limit changed.
+
+## A late start behind HAProxy
+
+`Proxy.ViewersSurviveAFrozenEdge/haproxy` failed once in CI, at 183d501c. A start took 723 ms before any fault, the median was 147 ms, and 60 viewers opened 189 connections. The host took up to 21% of the machine's time.
+A test of the bucket probably failed in that run too, as its step ended early. The log that we have does not name it.
+
+| Three cores | Runs | Median start | Connections | Passed |
+|---|---|---|---|---|
+| Idle | 2 | 29 ms | 121 and 122 | 2 |
+| A spinning process on each, HAProxy with 14 threads | 3 | 83 to 177 ms | 217 to 302 | 1 |
+| The same with 2 threads | 3 | 90 to 126 ms | 205 to 229 | 0 |
+
+So we guessed wrongly at HAProxy's threads. Waiting for processors gives the same signs, [as it has before](bugs/K29.md). On our machine the host took 0.2% of the time when a third of the cores were busy, and 4 to 7% when most were.
+In CI six suites of the studio were converting beside the real clusters. They now run afterwards, and the clusters have 18 cores for 14. No limit changed. A host that is busy for other reasons can still fail these tests.
+
+The sanitized run had also lost an exclusion when a test was renamed, and three of its tests took over 820 s of the 900 allowed. The exclusion is back, and that guard against hangs is now 1,800 s there.

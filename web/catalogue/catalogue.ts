@@ -131,8 +131,10 @@ class CoursePage {
 async function run(token: string, launched: boolean): Promise<void> {
   part("#sign-out").hidden = false;
   part("#sign-out").onclick = () => signOut(addressOf());
-  part("#manage").hidden = claimsOf(token).teacher !== true;
-  part("#manage").onclick = passOn;
+  const manage = part<HTMLAnchorElement>("#manage");
+  manage.hidden = claimsOf(token).teacher !== true;
+  manage.search = new URL(addressOf()).search;
+  manage.onclick = passOn;
   const api = new Api(new URL(location.href), { token });
   await followKeptLink(api, launched);
   void keepLinkIfRefused(api);

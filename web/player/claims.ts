@@ -1,9 +1,12 @@
 // What a token says of itself. Only hints: the edge is the judge.
 
+const TEXT_OR_NUMBER = /"(?:\\.|[^"\\])*"|[-\d][-+.\deE]*/g;
+
+/** Numbers come as texts, as a student's or a course's may have more digits than JavaScript keeps. */
 interface Claims {
   iss?: string;
   sub?: string;
-  exp?: number;
+  exp?: string;
   lectures?: unknown;
   courses?: unknown;
   preview?: unknown;
@@ -15,8 +18,8 @@ export function claimsOf(token: string): Claims {
   try {
     const bytes = atob(token.split(".")[1]?.replaceAll("-", "+").replaceAll("_", "/") ?? "");
     const text = new TextDecoder().decode(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0)));
-    // A student's number may have more digits than a JavaScript number keeps.
-    return { ...(JSON.parse(text.replace(/("sub"\s*:\s*)(-?\d+)/, '$1"$2"')) as Claims) };
+    const quoted = text.replace(TEXT_OR_NUMBER, (word) => (word[0] === '"' ? word : `"${word}"`));
+    return { ...(JSON.parse(quoted) as Claims) };
   } catch {
     return {};
   }
@@ -24,7 +27,7 @@ export function claimsOf(token: string): Claims {
 
 /** On the wall clock. */
 export function expiryOf(token: string): number {
-  return 1000 * (claimsOf(token).exp ?? Infinity);
+  return 1000 * Number(claimsOf(token).exp ?? Infinity);
 }
 
 /** Undefined for a token that names nobody, which no edge accepts. */

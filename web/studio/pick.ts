@@ -8,6 +8,11 @@ export const PICKING = TICKET !== null;
 /** The platform takes one answer, and the page is then on its way there. */
 export let answered = false;
 
+/** The browser has asked whether to leave, so the answer may never have gone. */
+export function allowAnotherAnswer(): void {
+  answered = false;
+}
+
 /** Goes back to the platform with a link to a lecture, or with no id to them all, or with none. */
 export async function pick(client: Client, link?: { id?: number; title: string }): Promise<void> {
   if (answered) return;

@@ -16,12 +16,11 @@ export class Preview {
     client.signedOut.addEventListener("abort", () => this.close());
   }
 
-  /** The last that it showed. HLS raises no event for each, nor does sound that is not playing. */
+  /** The last that it showed. It paints none for HLS or sound, so there its time counts. */
   get frame(): number {
     const player = part("#stage").querySelector("convoy-player");
-    if (player && this.lecture?.picture === null)
-      return Math.round(player.currentTime * FRAMES_PER_SECOND);
-    return player?.plain?.position ?? this.painted;
+    const next = player ? Math.round(player.currentTime * FRAMES_PER_SECOND) : this.painted;
+    return next === this.painted + 1 ? this.painted : next;
   }
 
   open(lecture: Lecture, frame = lecture.trim?.first ?? 0): void {

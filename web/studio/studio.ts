@@ -9,7 +9,7 @@ import { Editor } from "./editor.js";
 import { LectureList } from "./lecture-list.js";
 import { clearNotice, say, sayTrouble, wordsFor } from "./notices.js";
 import { type Page, part, setText, WORDS } from "./page.js";
-import { answered, pick, PICKING } from "./pick.js";
+import { allowAnotherAnswer, answered, pick, PICKING } from "./pick.js";
 import { TUS } from "./transfer.js";
 import { UploadList } from "./upload-list.js";
 
@@ -37,7 +37,10 @@ class TeachersPage implements Page {
     window.onbeforeunload = (event) => {
       const atStake =
         this.uploads.sending || this.editor.unsaved || (this.unfinished > 0 && !answered);
-      if (atStake && !SIGNED_OUT.aborted) event.preventDefault();
+      if (!atStake || SIGNED_OUT.aborted) return;
+      event.preventDefault();
+      // Only for presses after the question.
+      void this.turn.then(allowAnotherAnswer);
     };
     part("#picking").hidden = !PICKING;
     part("#pick-all").onclick = () => this.act(() => pick(client, { title: WORDS.lectures }));

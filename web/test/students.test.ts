@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { studentOf } from "../player/claims.js";
+import { claimsOf, studentOf } from "../player/claims.js";
 import { Page, tokenOf } from "./support/page.js";
 
 test("the next student on a page gets nothing of the last one's unsaved place", async (t) => {
@@ -69,4 +69,12 @@ test("students are told apart by issuer and by every digit", () => {
   assert.notEqual(named('{"sub":10000000012345678}'), named('{"sub":10000000012345679}'));
   assert.notEqual(named('{"sub":17,"iss":"a"}'), named('{"sub":17,"iss":"b"}'));
   assert.equal(named("null"), undefined);
+});
+
+test("a course's number keeps all its digits, and a text that holds one stays as it is", () => {
+  const claims = '{"courses": [170000000000012345, "7"], "course_title": "\\"sub\\": 101"}';
+  assert.deepEqual(claimsOf(`a.${btoa(claims)}.c`), {
+    courses: ["170000000000012345", "7"],
+    course_title: '"sub": 101',
+  });
 });

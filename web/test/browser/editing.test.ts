@@ -185,6 +185,22 @@ test("the buttons that take the preview's time follow a seek in sound that has n
   assert.equal(await page.inputValue("[name=first]"), "0:03");
 });
 
+test("the buttons that take the preview's time follow a seek in the quality of sound alone", async (t) => {
+  const course = await courseWith("Heard");
+  const page = await manage(t, course);
+  await edit(page, "Heard");
+  const quality = `document.querySelector("convoy-player").shadowRoot?.querySelector("#quality")`;
+  await until(page, `${quality}?.options.length > 1`);
+  await page.evaluate(`{
+    const menu = ${quality};
+    menu.value = [...menu.options].find(({ text }) => text.startsWith("Sound")).value;
+    menu.dispatchEvent(new Event("change", { bubbles: true }));
+    document.querySelector("convoy-player").currentTime = 3;
+  }`);
+  await page.click("#first-here");
+  assert.equal(await page.inputValue("[name=first]"), "0:03");
+});
+
 test("an editor that opens while the list's Release is under way can hide the lecture", async (t) => {
   const course = await courseWith("Slip");
   const page = await manage(t, course);

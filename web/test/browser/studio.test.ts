@@ -300,6 +300,33 @@ test("a copied course takes over, and its old links work", IN_A_FRAME, async () 
   await Promise.all([teacher.close(), student.close()]);
 });
 
+test("Manage lectures keeps the launch's language", IN_A_FRAME, async () => {
+  const [teacher, frame] = await launch("teacher", { course: "38", teacher: true, locale: "es" });
+  await frame.getByRole("link", { name: "Gestionar clases" }).click();
+  await frame.locator("#drop").waitFor();
+  assert.equal(await frame.getAttribute("html", "lang"), "es");
+  await teacher.close();
+});
+
+test("a teacher who chose to stay for an upload can pick again", IN_A_FRAME, async () => {
+  await addLecture("Picked later", "39");
+  const link = { course: "39", messageType: "LtiDeepLinkingRequest", teacher: true };
+  const [teacher, frame] = await launch("teacher", link);
+  const { page } = teacher;
+  await frame.locator("#lectures .pick").waitFor();
+  // It is never answered, so the upload stays under way.
+  await page.route("**/v1/uploads**", () => undefined);
+  const file = { name: "next.mp4", mimeType: "video/mp4", buffer: Buffer.from("a recording") };
+  await Promise.all([page.waitForRequest("**/v1/uploads**"), frame.setInputFiles("#file", file)]);
+  for (const answer of ["dismiss", "accept"] as const) {
+    const asked = page.waitForEvent("dialog").then((dialog) => dialog[answer]());
+    await frame.click("#lectures .pick", { noWaitAfter: true });
+    await asked;
+  }
+  await frame.getByText("JWT=").waitFor();
+  await teacher.close();
+});
+
 test(
   "Deep Linking gives the platform a signed link to what a teacher picks",
   IN_A_FRAME,
