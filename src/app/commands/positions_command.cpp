@@ -146,7 +146,7 @@ std::string note_for_backup(const Config& config, const std::filesystem::path& l
       "{} is an outdated copy, and the store could not give it all that it lacks. Put the latest "
       "there, or erase and sign out those students again. Failing that, move it away, and begin "
       "another with `erase --new-ledger`",
-      ledger.string());
+      weakly_canonical(ledger).string());  // The package leaves a link, which must stay.
 } catch (const std::exception& error) {
   return fmt::format("it cannot be told from an older copy, as {}", error.what());
 }
