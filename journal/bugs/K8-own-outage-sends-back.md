@@ -1,7 +1,7 @@
 # With no quorum, a student's own outage sent them back
 
 **State:** partly fixed
-**Cost:** optional fields in `play`, `unsaved` and the answers of witnesses
+**Cost:** optional fields in `play`, `unsaved` and the answers of witnesses. With no quorum, a stalled screen waits one handshake more after its own connection was reset, and 0.7 s at most
 
 An independent tester (a model) showed it. Two seconds without Wi-Fi cost all that they had watched since the store failed.
 
@@ -15,6 +15,14 @@ An independent tester (a model) showed it. Two seconds without Wi-Fi cost all th
 In that run the director gives the edge up as silent. Counting an edge as sound although its own witnesses' answers are late was tried, and left the same three.
 An edge whose words get through to nobody in time cannot be told from one that is cut off, and for that promise 4 demands going back. `KnownBug.AnEdgeWhoseLinkCollapsesIsTakenForCutOff` shows it.
 
-**An edge that only students cannot reach** looks sound, so its viewers go on unsaved, and repeat nothing. A tester (a model) showed that with a firewall that rejects them, whose viewers had gone back until a close was asked about too.
-No edge can tell it from the outage of those students' own network. A player could, by dialling the old edge again once a successor has answered. That was not built.
+**An edge that rejects only students** looks sound, so its viewers went on unsaved. A tester (a model) showed that with a firewall, whose viewers had gone back until a close was asked about too.
+No edge can tell it from the outage of those students' own network, but a player can. When a successor with no quorum calls a closed edge sound, both players now dial that edge once more.
+The successor has just been heard, so a rejection is not the student's own trouble, and they go back. Each goes to their own acknowledged position, as the successor has let them all go on.
+`TheVictimsOfAnEdge.GoBackInTimeIfItRejectsOnlyStudents` and "but an edge that then rejects the player" in `tests/scenarios/places.txt` hold it.
+The first attempt passed both, and changed nothing on real processes. There the firewall meets the edge's frames first, so the player hears a silence, and the reset only answers its beat. That close counts too now.
+The second left 8 of 10, as it sent back only screens that had stalled, and these had a moment's video left. It now goes by the place that was to be saved, as an edge does.
+A student whose own network fails again during that one dial, and rejects it, goes back wrongly.
+
+**An edge that silently drops only students' packets** still looks sound. Its viewers go on unsaved, and repeat nothing.
+A dial that gets no answer proves too little: after a whole class's outage, a sound edge that greets thousands is as silent, and would send them all back.
 `KnownBug.TheViewersOfAnEdgeThatOnlyStudentsCannotReachGoOnUnsaved` shows it.

@@ -18,16 +18,21 @@ class Router final : public Tap, private LinkHandler {
   Router() : Tap([](std::string&) {}) {}
 
   void reset_connections(Time now) {
-    while (!links_.empty()) {
-      const LinkId link = links_.begin()->first;
-      Tap::close(link);
-      on_close(now, link);
+    while (!links_.empty()) reset(now, links_.begin()->first);
+  }
+  // As a firewall before that edge would, now and at every later dial.
+  void reject(Time now, const Address& edge) {
+    rejected_ = edge;
+    for (const LinkId link : dialled_[edge]) {
+      if (links_.contains(link)) reset(now, link);
     }
   }
 
   LinkId dial_edge(const Address& address, const std::string& token, const std::string& first,
                    LinkHandler& handler) override {
-    const LinkId link = Tap::dial_edge(address, token, first, *this);
+    const LinkId link =
+        Tap::dial_edge(address == rejected_ ? "nowhere" : address, token, first, *this);
+    dialled_[address].push_back(link);
     links_[link] = &handler;
     return link;
   }
@@ -37,6 +42,10 @@ class Router final : public Tap, private LinkHandler {
   }
 
  private:
+  void reset(Time now, LinkId link) {
+    Tap::close(link);
+    on_close(now, link);
+  }
   void on_open(Time now, LinkId link) override { links_.at(link)->on_open(now, link); }
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override {
     links_.at(link)->on_message(now, link, encoding, message);
@@ -46,6 +55,8 @@ class Router final : public Tap, private LinkHandler {
   }
 
   std::map<LinkId, LinkHandler*> links_;
+  std::map<Address, std::vector<LinkId>> dialled_;
+  Address rejected_;
 };
 
 // Viewers with no buffer, who have all saved once.
@@ -122,6 +133,20 @@ TEST(TheVictimsOfAnEdge, GoBackInTimeThoughItWasSoundAMomentAgo) {
       EXPECT_EQ(students.rewinds(), victims) << edges;
       students.expect_timely_recoveries();
     }
+  }
+}
+
+TEST(TheVictimsOfAnEdge, GoBackInTimeIfItRejectsOnlyStudents) {
+  for (const int edges : {3, 20}) {
+    Class students({.edges = edges, .latency = 10ms, .viewer_distance = 40ms, .tls = true});
+    students.lose_quorum();
+    EdgeNode& edge = students.cluster.busiest_edge();
+    const std::uint64_t victims = edge.load();
+    students.simulation.machine_of(0).post(
+        {}, [&](Time now) { students.router.reject(now, edge.name()); });
+    EXPECT_EQ(students.rewinds(), victims) << edges;
+    students.simulation.finish();
+    EXPECT_LE(students.simulation.verdict(0).recovery.max, promise::kRecovery);
   }
 }
 

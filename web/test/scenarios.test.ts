@@ -37,6 +37,7 @@ class ScriptedEdge {
   dueAt?: number;
   shared = false;
   hears = true;
+  rejects = false;
   connection?: { open: boolean; events: SocketEvents };
 }
 
@@ -67,7 +68,7 @@ class Stage implements Environment {
     const edge = this.edges[name as "a"];
     const connection = { open: true, events };
     this.dials.push(connection);
-    if (!(name in this.edges)) {
+    if (!(name in this.edges) || edge.rejects || this.frozen.includes(name)) {
       if (!this.frozen.includes(name)) this.pending.push(() => events.closed());
       return { send: () => assert.fail("it is not open"), close: () => (connection.open = false) };
     }
@@ -160,7 +161,9 @@ class Stage implements Environment {
         return this.say(edge, encodeFrames(2, Number(first), 1, 40, this.time));
       case "says":
         return this.say(edge, JSON.parse([first, ...rest].join(" ")) as EdgeMessage);
+      case "rejects":
       case "closes":
+        edge.rejects = verb === "rejects";
         edge.connection!.open = false;
         return edge.connection!.events.closed();
       case "shares":

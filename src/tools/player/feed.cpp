@@ -34,6 +34,7 @@ Feed::Feed(Context& context, Listener& listener, Time now, LectureId lecture)
 EdgeLink* Feed::find(LinkId link) const {
   if (is_present(link)) return link_.get();
   if (is_old(link)) return splice_.old_link();
+  if (is_redial(link)) return redial_.get();
   return requester_.find(link);
 }
 
@@ -52,6 +53,15 @@ void Feed::reclaim_place(Time now, Frame near) {
   play.feed = false;
   play.frame = near;
   ask(now, play, near, /*urgent=*/false);
+}
+
+void Feed::redial(Time now, const Address& edge) {
+  redial_ = std::make_unique<EdgeLink>(context_, now, edge, wire::Beat{});
+}
+
+void Feed::end_redial(Time now, bool rejected) {
+  redial_.reset();
+  listener_.on_redialled(now, rejected);
 }
 
 void Feed::withdraw(Time now) {
@@ -90,6 +100,7 @@ void Feed::excuse_silence(Time now) {
 }
 
 void Feed::on_open(Time now, LinkId link) {
+  if (is_redial(link)) return end_redial(now, /*rejected=*/false);
   EdgeLink& opened = *find(link);
   opened.on_open(now);
   time_handover(now, opened);
@@ -138,6 +149,7 @@ bool Feed::awaits_proof(Time now, const EdgeLink& link, const wire::EdgeMessage&
 }
 
 void Feed::on_close(Time now, LinkId link) {
+  if (is_redial(link)) return end_redial(now, /*rejected=*/true);
   if (is_present(link)) return lose_link(now, "closed");
   is_old(link) ? lose_old_link(now, Sign::kClose) : requester_.on_close(link);
 }
@@ -313,6 +325,7 @@ void Feed::lose_link(Time now, std::string_view cause) {
   watch_.on_link_changed();
   listener_.on_link_changed(now);
   lose_frames(now, Flow::kStopped, loss);
+  if (loss.sign == Sign::kClose) listener_.on_closed(loss.edge);
 }
 
 void Feed::doubt_edge(Time now) {
@@ -403,6 +416,7 @@ Time Feed::standby_deadline() const {
 }
 
 void Feed::advance(Time now) {
+  if (redial_deadline() <= now) end_redial(now, /*rejected=*/false);
   // While the old edge still sends, there is nothing to gain by giving up on the new one.
   if (splicing()) {
     if (splice_.old_link()->overdue_at() <= now) lose_old_link(now, Sign::kSilence);
@@ -430,11 +444,12 @@ void Feed::advance(Time now) {
 }
 
 Time Feed::deadline() const {
-  if (!link_) return requester_.deadline(nullptr);
+  if (!link_) return std::min(redial_deadline(), requester_.deadline(nullptr));
   const Time verdict =
       splicing() ? splice_.old_link()->overdue_at()
                  : std::min({watch_.loss_deadline(*link_), doubt_deadline(), standby_deadline()});
-  return std::min({verdict, link_->beat_due(), requester_.deadline(trusted_link())});
+  return std::min(
+      {verdict, link_->beat_due(), redial_deadline(), requester_.deadline(trusted_link())});
 }
 
 }  // namespace convoy::player

@@ -36,6 +36,9 @@ class Feed {
     virtual void on_overloaded(Time now, const Address& edge) = 0;
     // The edge was only slow, and its frames can go on where they stopped. True if they should.
     virtual bool on_revived(Time now) = 0;
+    // The present edge's link has closed, perhaps after its frames were lost.
+    virtual void on_closed(const Address& edge) = 0;
+    virtual void on_redialled(Time now, bool rejected) = 0;
     // `saved`, `unsaved`, `ticket`, `ask_again`, `interrupted` and `rewound`.
     virtual void on_notice(Time now, const wire::EdgeMessage& message) = 0;
     // Answers that the edge owed on the old link will not come.
@@ -76,6 +79,8 @@ class Feed {
   // For a viewer who is paused, or whose resume has been refused.
   Time reclaim_due(Time now, bool wants_to_play) const;
   void reclaim_place(Time now, Frame near);
+  // Finds out whether that edge rejects connections. One that is only slow does not.
+  void redial(Time now, const Address& edge);
   void stop_asking_again() { requester_.stop_asking_again(); }
   // Ends the request. If the present edge may have admitted it, that ends the frames as well.
   void withdraw(Time now);
@@ -108,12 +113,14 @@ class Feed {
   EdgeLink* find(LinkId link) const;
   EdgeLink* trusted_link() const { return watch_.doubted() ? nullptr : link_.get(); }
   bool is_present(LinkId link) const { return link_ && link_->id() == link; }
+  bool is_redial(LinkId link) const { return redial_ && redial_->id() == link; }
   bool splicing() const { return splice_.old_link() != nullptr; }
   bool is_old(LinkId link) const { return splicing() && splice_.old_link()->id() == link; }
   bool awaits_proof(Time now, const EdgeLink& link, const wire::EdgeMessage& message);
   bool is_owed() const { return flowing() || asked_present_edge() || watch_.expects_answer(); }
   Time doubt_deadline() const;
   Time standby_deadline() const;
+  Time redial_deadline() const { return redial_ ? redial_->silent_at(timing::kSilence) : kNever; }
 
   void on_control(Time now, LinkId link, const wire::EdgeMessage& message);
   void on_present_edge(Time now, const wire::EdgeMessage& message);
@@ -132,6 +139,7 @@ class Feed {
   void lose_old_link(Time now, Supply::Sign sign);
   void doubt_edge(Time now);
   void end_doubt(Time now);
+  void end_redial(Time now, bool rejected);
 
   void on_offer(Time now, const wire::Handover& offer);
   void time_handover(Time now, EdgeLink& opened);
@@ -144,6 +152,7 @@ class Feed {
   Listener& listener_;
   EdgeChooser chooser_;
   std::unique_ptr<EdgeLink> link_;
+  std::unique_ptr<EdgeLink> redial_;
   Flow flow_ = Flow::kStopped;
   Requester requester_{context_, chooser_};
   EdgeWatch watch_{context_};

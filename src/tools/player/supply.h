@@ -28,6 +28,8 @@ class Supply {
   bool explained() const { return explained_until_.has_value(); }
   // The edge whose silence or close is the only sign of a failure, if any.
   const Address& silent() const { return silent_; }
+  // The cluster calls that edge sound, and a dial is to show whether it lets students in.
+  bool redialling() const { return door_ == Door::kDialled && !silent_.empty(); }
 
   void reset() { state_ = kSteady; }
   void begin_patience() { state_ = kPatient; }
@@ -44,11 +46,17 @@ class Supply {
     if (sign == Sign::kClose) {
       if (!interrupted() || explained()) silent_ = edge;
       suspect(silent_);
+      if (silent_ == edge || door_ == Door::kDialled) door_ = Door::kUntried;
     } else if (!interrupted()) {
+      door_ = Door::kOpen;
       silent_ = sign == Sign::kSilence ? edge : Address();
       if (edge != witness_) suspect(edge);
     }
     state_ = kLost;
+  }
+  // A silence may end in a close.
+  void on_closed(const Address& edge) {
+    if (edge == silent_ && door_ == Door::kOpen) door_ = Door::kUntried;
   }
   // It covers the present stall, and any that begins by `until`. No edge can speak for another.
   void explain(const Address& edge, Time until) {
@@ -62,8 +70,24 @@ class Supply {
     if (health == wire::EdgeHealth::kSound) explain(edge, now);
     if (health == wire::EdgeHealth::kFailed) suspect(edge);
   }
+  // The same, as a successor tells it. Returns true if the silent edge is now to be dialled, which
+  // matters only to a screen that `runs_out` of video.
+  bool hear_of_silent(wire::EdgeHealth health, bool runs_out, Time now) {
+    if (silent_.empty() || door_ == Door::kShut) return false;
+    const bool dials =
+        runs_out && door_ == Door::kUntried && health == wire::EdgeHealth::kSound && !explained();
+    if (dials) door_ = Door::kDialled;
+    judge(silent_, health, now);
+    return dials;
+  }
+  // A rejection came while another edge was in reach, so it was not the viewer's own trouble.
+  void end_redial(bool rejected) {
+    if (!redialling()) return;
+    door_ = rejected ? Door::kShut : Door::kOpen;
+    if (rejected) suspect(silent_);
+  }
   void on_shown(Time now) {
-    if (interrupted()) return;
+    if (interrupted() || redialling()) return;
     silent_.clear();
     if (explained_until_ < now) explained_until_.reset();
   }
@@ -88,12 +112,16 @@ class Supply {
     kGoneBack,       // It has left its stream, as the store has no quorum.
   };
 
+  // Whether the silent edge lets students in. Only a close puts that in question.
+  enum class Door : std::uint8_t { kOpen, kUntried, kDialled, kShut };
+
   void suspect(const Address& edge) {
     witness_ = edge;
     explained_until_.reset();
   }
 
   State state_ = kSteady;
+  Door door_ = Door::kOpen;
   std::optional<Time> explained_until_;
   Address witness_;  // The edge that has explained the stall, or alone can.
   Address silent_;

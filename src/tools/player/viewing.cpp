@@ -81,6 +81,7 @@ void Viewing::stop(Time now) {
 }
 
 void Viewing::move(Time now, std::optional<Frame> target, SpeedPercent speed, bool was_playing) {
+  supply_.end_redial(/*rejected=*/false);  // The viewer has chosen where to be.
   end_meanwhile(now, speed);
   const bool optional = was_playing && (!jump_ || jump_->optional());
   // With nothing to fall back on, this request is the victim's only way to go on.
@@ -459,6 +460,13 @@ bool Viewing::on_revived(Time now) {
   return true;
 }
 
+void Viewing::on_redialled(Time now, bool rejected) {
+  if (!supply_.redialling()) return;
+  supply_.end_redial(rejected);
+  if (rejected && !jump_) go_back_if_unsaved(now);
+  try_gate(now);
+}
+
 void Viewing::on_lost(Time now, const Feed::Loss& loss) {
   const auto& [cause, edge, sign, let_go, retry] = loss;
   context_.events.on_feed_lost(now, cause);
@@ -497,7 +505,8 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
     saver_.on_saved(now, *saved);
   } else if (const auto* unsaved = std::get_if<wire::Unsaved>(&message)) {
     saver_.on_unsaved(now, *unsaved);
-    supply_.judge(supply_.silent(), unsaved->silent, now);
+    if (supply_.hear_of_silent(unsaved->silent, gated() || stall_ahead(), now))
+      feed_.redial(now, supply_.silent());
     // A recovery that is still to be admitted would wait as long again for the same answer.
     const bool waits = gated() || (supply_.lost() && !jump_ && stalled_unsaved());
     if (waits) go_back_if_unsaved(now);
@@ -601,11 +610,15 @@ void Viewing::advance(Time now) {
   }
 }
 
-Time Viewing::settle(Time now) {
+void Viewing::try_gate(Time now) {
   if (gated() && (goes_on_unsaved() || saver_.secured() >= screen_.position())) {
     run_ = Run::kUnderWay;
     if (!holds_screen()) screen_.run(now, speed_);
   }
+}
+
+Time Viewing::settle(Time now) {
+  try_gate(now);
   advance(now);
   feed_.advance(now);
   // With no quorum, the edge goes by the latest save in choosing who goes back together.

@@ -61,6 +61,8 @@ class Viewing : private Feed::Listener {
     if (saver_.sent_since_silence(answer.sequence)) supply_.judge(edge, answer.edge, now);
   }
   bool on_revived(Time now) override;
+  void on_closed(const Address& edge) override { supply_.on_closed(edge); }
+  void on_redialled(Time now, bool rejected) override;
   void on_notice(Time now, const wire::EdgeMessage& message) override;
   void on_link_changed(Time now) override { saver_.on_link_changed(now); }
   void on_place_taken(Time now) override {
@@ -85,7 +87,8 @@ class Viewing : private Feed::Listener {
   Frame standing_place() const { return stall_ahead().value_or(screen_.position()); }
   // It has no position to keep, or could keep one only by going back although nothing has failed.
   bool goes_on_unsaved() const {
-    return saver_.superseded() || (saver_.lacks_quorum() && supply_.explained()) ||
+    return saver_.superseded() ||
+           (saver_.lacks_quorum() && supply_.explained() && !supply_.redialling()) ||
            (saver_.cannot_save() && !saver_.acknowledged());
   }
   // Where a stalled screen goes if its place cannot be saved. Nothing else sends a viewer back.
@@ -114,6 +117,7 @@ class Viewing : private Feed::Listener {
   void recover(Time now);
   void halt(Time now);
   void run_screen(Time now);
+  void try_gate(Time now);
   void start_again(Time now, Time when);
   void on_rewound(Time now, Frame frame);
   void go_back_alone(Time now, Frame frame);

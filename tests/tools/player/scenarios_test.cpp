@@ -105,6 +105,7 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     if (verb == "streams" || verb == "sends") return send(edge, line, verb == "streams");
     if (verb == "says") return say(edge, nlohmann::json::parse(line));
     if (verb == "closes") return edge.host.close(edge.link);
+    if (verb == "rejects") return edge.host.kill();
     if (verb == "admits") {
       progress_[&edge].due = kNever;
       edge.admit(take<std::string>(line) == "standby");

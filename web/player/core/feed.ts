@@ -1,6 +1,6 @@
 import { EdgeWatch } from "./edge-watch.js";
 import type { Environment } from "./environment.js";
-import type { Link, LinkEvents } from "./link.js";
+import { Link, type LinkEvents } from "./link.js";
 import { LostPlace } from "./lost-place.js";
 import {
   type Cause,
@@ -17,7 +17,7 @@ import { type Refusal, type Refused, Requester } from "./requester.js";
 import type { Routes } from "./routes.js";
 import { Splice, type StreamNews } from "./splice.js";
 import type { Sign } from "./supply.js";
-import { GIVE_UP_MS, HEDGE_MS } from "./timing.js";
+import { GIVE_UP_MS, HEDGE_MS, SILENCE_MS } from "./timing.js";
 
 export type Notice = Message<
   "saved" | "unsaved" | "ticket" | "ask_again" | "interrupted" | "rewound"
@@ -49,6 +49,9 @@ export interface FeedListener {
   onHealth(edge: string, health: EdgeHealth | undefined, sequence: number): void;
   /** The edge was only slow. The frames go on where they stopped, and no request is needed. */
   onRevived(): void;
+  /** The present edge's link has closed, perhaps after its frames were lost. */
+  onClosed(edge: string): void;
+  onRedialled(rejected: boolean): void;
   onNotice(notice: Notice): void;
   /** Answers that the old edge owed will not come. */
   onLinkChanged(): void;
@@ -73,6 +76,7 @@ export class Feed implements LinkEvents {
   /** The latest word from the edge is that no stream server can read the frames. */
   unreadable = false;
   private link?: Link;
+  private redialled?: Link;
   private flow: Flow = "stopped";
   private readonly requester: Requester;
   private readonly watch: EdgeWatch;
@@ -82,7 +86,7 @@ export class Feed implements LinkEvents {
   private stalledLink?: Link;
 
   constructor(
-    environment: Environment,
+    private readonly environment: Environment,
     private readonly routes: Routes,
     private readonly lectureFrames: number,
     public listener: FeedListener,
@@ -140,6 +144,20 @@ export class Feed implements LinkEvents {
     this.ask({ ...play, reason: "handover" }, near, false);
   }
 
+  /** Finds out whether that edge rejects connections. One that is only slow does not. */
+  redial(edge: string): void {
+    this.redialled?.close();
+    this.redialled = new Link(this.environment, edge, { type: "beat" }, this);
+    if (this.redialled.opened) this.endRedial();
+  }
+
+  endRedial(rejected = false): void {
+    if (!this.redialled) return;
+    this.redialled.close();
+    this.redialled = undefined;
+    this.listener.onRedialled(rejected);
+  }
+
   stopAskingAgain(): void {
     this.requester.stopAskingAgain();
   }
@@ -184,12 +202,14 @@ export class Feed implements LinkEvents {
   }
 
   close(): void {
+    this.endRedial();
     this.requester.close();
     this.endFrames("stopped");
     this.replaceLink(undefined)?.close();
   }
 
   advance(): void {
+    if (this.redialled?.silence.exceeds(SILENCE_MS)) this.endRedial();
     const { link, splice, watch } = this;
     // While the old edge still sends, there is nothing to gain by giving up on the new one.
     if (splice.oldLink) {
@@ -218,6 +238,7 @@ export class Feed implements LinkEvents {
 
   onOpen(link: Link, handshake?: number): void {
     if (handshake !== undefined) this.routes.noteHandshake(handshake);
+    if (link === this.redialled) return this.endRedial();
     const { request } = this.requester;
     if (!request?.wasPutTo(link) || !request.timed) return;
     this.reception.sendHolds(link);
@@ -291,6 +312,7 @@ export class Feed implements LinkEvents {
   }
 
   onClose(link: Link): void {
+    if (link === this.redialled) return this.endRedial(true);
     if (link === this.link) return this.loseLink("close");
     if (link !== this.splice.oldLink) return this.requester.onClose(link);
     this.loseOldLink(link, "close");
@@ -435,6 +457,7 @@ export class Feed implements LinkEvents {
     this.requester.onClose(link);
     this.listener.onLinkChanged();
     this.loseFrames("stopped", { edge: link.edge, sign });
+    if (sign === "close") this.listener.onClosed(link.edge);
   }
 
   private loseOldLink({ edge }: Link, sign: Sign): void {

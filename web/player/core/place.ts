@@ -50,9 +50,8 @@ export class Place {
   /** It has no position to keep, or could keep one only by going back although nothing has failed. */
   get waived(): boolean {
     const { superseded, lacksQuorum, cannotSave, stored } = this.saver;
-    return (
-      superseded || (lacksQuorum && this.supply.explained) || (cannotSave && stored === undefined)
-    );
+    const excused = this.supply.explained && !this.supply.redialling;
+    return superseded || (lacksQuorum && excused) || (cannotSave && stored === undefined);
   }
 
   /** Where a stalled screen goes if its place cannot be saved. Nothing else sends a viewer back. */

@@ -12,11 +12,15 @@ type State =
 /** How the frames stopped. Only an edge's word shows that the trouble is not the viewer's own. */
 export type Sign = "word" | "silence" | "close";
 
+/** Whether the silent edge lets students in. Only a close puts that in question. */
+type Door = "open" | "untried" | "dialled" | "shut";
+
 /** What a viewing waits for from the cluster. src/tools/player/supply.h lacks only "missing". */
 export class Supply {
   /** The edge whose silence or close is the only sign of a failure. */
   silent?: string;
   private state: State = "steady";
+  private door: Door = "open";
   private explainedUntil?: number;
   /** The edge that has explained the stall, or alone can. */
   private witness?: string;
@@ -43,6 +47,11 @@ export class Supply {
   /** An edge has said that the latest stall is no failure. */
   get explained(): boolean {
     return this.explainedUntil !== undefined;
+  }
+
+  /** The cluster calls the silent edge sound, and a dial is to show whether it lets students in. */
+  get redialling(): boolean {
+    return this.door === "dialled" && this.silent !== undefined;
   }
 
   get missing(): boolean {
@@ -81,11 +90,18 @@ export class Supply {
     if (sign === "close") {
       if (!this.interrupted || this.explained) this.silent = edge;
       this.suspect(this.silent);
+      if (this.silent === edge || this.door === "dialled") this.door = "untried";
     } else if (!this.interrupted) {
+      this.door = "open";
       this.silent = sign === "silence" ? edge : undefined;
       if (edge !== this.witness) this.suspect(edge);
     }
     this.state = "lost";
+  }
+
+  /** A silence may end in a close. */
+  onClosed(edge: string): void {
+    if (edge === this.silent && this.door === "open") this.door = "untried";
   }
 
   /** It covers the present stall, and any that begins by `until`. No edge can speak for another. */
@@ -102,8 +118,27 @@ export class Supply {
     if (health === "failed") this.suspect(edge);
   }
 
+  /**
+   * The same, as a successor tells it. Returns the silent edge if that is now to be dialled, which
+   * matters only to a screen that `runsOut` of video.
+   */
+  hearOfSilent(health: EdgeHealth | undefined, runsOut: boolean, now: number): string | undefined {
+    if (this.silent === undefined || this.door === "shut") return undefined;
+    const dials = runsOut && this.door === "untried" && health === "sound" && !this.explained;
+    if (dials) this.door = "dialled";
+    this.judge(this.silent, health, now);
+    return dials ? this.silent : undefined;
+  }
+
+  /** A rejection came while another edge was in reach, so it was not the viewer's own trouble. */
+  endRedial(rejected: boolean): void {
+    if (!this.redialling) return;
+    this.door = rejected ? "shut" : "open";
+    if (rejected) this.suspect(this.silent);
+  }
+
   onShown(now: number): void {
-    if (this.interrupted) return;
+    if (this.interrupted || this.redialling) return;
     this.silent = undefined;
     if (now > (this.explainedUntil ?? now)) this.explainedUntil = undefined;
   }

@@ -343,6 +343,7 @@ export class Viewing implements FeedListener {
    */
   bequeathFeed(): Feed {
     const { feed, supply } = this;
+    feed.endRedial();
     const steady = !this.paused && !this.jump && !supply.victim && !supply.patient;
     this.stop(!(steady && feed.reception.shared && !feed.asking));
     if (feed.edge !== undefined && this.saver.sendDue) this.sendSave();
@@ -609,6 +610,16 @@ export class Viewing implements FeedListener {
       this.supply.judge(edge, health, this.environment.now());
   }
 
+  onClosed(edge: string): void {
+    this.supply.onClosed(edge);
+  }
+
+  onRedialled(rejected: boolean): void {
+    if (!this.supply.redialling) return;
+    this.supply.endRedial(rejected);
+    if (rejected && !this.jump && !this.place.settled) this.tryGate();
+  }
+
   onNotice(notice: Notice): void {
     if (this.id === 0 && (notice.type === "interrupted" || notice.type === "rewound"))
       return this.feed.abandonFrames();
@@ -628,8 +639,11 @@ export class Viewing implements FeedListener {
     // It answers a save of the viewing that had the feed before.
     if (notice.sequence > this.device.lastSequence) return;
     this.saver.onAnswer(notice);
-    if (notice.type === "unsaved")
-      this.supply.judge(this.supply.silent, notice.silent, this.environment.now());
+    if (notice.type === "unsaved") {
+      const runsOut = this.place.gated || this.stallAhead() !== undefined;
+      const edge = this.supply.hearOfSilent(notice.silent, runsOut, this.environment.now());
+      if (edge !== undefined) this.feed.redial(edge);
+    }
     if (!this.supply.lost || this.jump || !this.saver.cannotSave) return;
     // A recovery that is still to be admitted would wait as long again for the same answer.
     this.place.gateIfStalled(this.buffer.end);
@@ -749,6 +763,8 @@ export class Viewing implements FeedListener {
   }
 
   private move(target: number, speed: number, wasPlaying: boolean): void {
+    // The viewer has chosen where to be.
+    this.supply.endRedial(false);
     const optional = wasPlaying && (!this.jump || this.jump.need === "optional");
     // With nothing to fall back on, this request is the victim's only way to go on.
     const need = this.supply.interrupted ? "owed" : "needed";
@@ -924,11 +940,16 @@ export class Viewing implements FeedListener {
   }
 
   private standingPlace(): number {
+    return this.stallAhead() ?? this.playhead.position;
+  }
+
+  /** A victim's first missing frame, if the screen is about to reach it. */
+  private stallAhead(): number | undefined {
     const { position } = this.playhead;
     const missing = Math.max(this.buffer.end, this.heldUntil);
     const ahead = (missing - position) * nominalPeriod(this.playingSpeed);
     const aboutToStall = this.supply.interrupted && !this.paused && ahead <= STANDING_REACH_MS;
-    return aboutToStall ? Math.max(missing, position) : position;
+    return aboutToStall ? Math.max(missing, position) : undefined;
   }
 
   /** With no quorum, the edge goes by the latest save in choosing who goes back together. */
