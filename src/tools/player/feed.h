@@ -55,6 +55,8 @@ class Feed {
 
   bool owns(LinkId link) const { return find(link) != nullptr; }
   bool connected() const { return trusted_link() != nullptr; }
+  // Requires connected().
+  const Address& edge() const { return link_->address(); }
   // It has no edge, or one that has left a request unanswered.
   bool lacks_sound_edge(Time now) const {
     return !connected() || chooser_.suspects(now, link_->address());

@@ -48,11 +48,15 @@ class Supply {
       suspect(silent_);
       if (silent_ == edge || door_ == Door::kDialled) door_ = Door::kUntried;
     } else if (!interrupted()) {
-      door_ = Door::kOpen;
-      silent_ = sign == Sign::kSilence ? edge : Address();
-      if (edge != witness_) suspect(edge);
+      note_silence(edge);
+      if (sign == Sign::kWord) silent_.clear();
     }
     state_ = kLost;
+  }
+  void note_silence(const Address& edge) {
+    door_ = Door::kOpen;
+    silent_ = edge;
+    if (edge != witness_) suspect(edge);
   }
   // A silence may end in a close.
   void on_closed(const Address& edge) {

@@ -421,7 +421,10 @@ void Viewing::on_frames(Time now, const wire::Frames& frames) {
       std::exchange(frames_at_, now) < now - timing::kEdgeBeat - timing::kSilence;
   const bool held = supply_.interrupted() && frames.first + frames.payloads.size() <= held_until_;
   const bool after_failure = supply_.interrupted() && !held;
-  if (after_silence && !supply_.interrupted()) saver_.on_stall(/*silence=*/true);
+  if (after_silence && !supply_.interrupted()) {
+    saver_.on_stall(/*silence=*/true);
+    supply_.note_silence(feed_.edge());  // So that the edge can clear itself.
+  }
   supply_.on_frames(held);
   if ((after_failure || after_silence) && stalled_unsaved()) {
     if (go_back_if_unsaved(now)) return;

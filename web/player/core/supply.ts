@@ -92,11 +92,16 @@ export class Supply {
       this.suspect(this.silent);
       if (this.silent === edge || this.door === "dialled") this.door = "untried";
     } else if (!this.interrupted) {
-      this.door = "open";
-      this.silent = sign === "silence" ? edge : undefined;
-      if (edge !== this.witness) this.suspect(edge);
+      this.noteSilence(edge);
+      if (sign === "word") this.silent = undefined;
     }
     this.state = "lost";
+  }
+
+  noteSilence(edge: string): void {
+    this.door = "open";
+    this.silent = edge;
+    if (edge !== this.witness) this.suspect(edge);
   }
 
   /** A silence may end in a close. */

@@ -547,7 +547,11 @@ export class Viewing implements FeedListener {
     const afterSilence = this.framesAt < this.environment.now() - EDGE_BEAT_MS - SILENCE_MS;
     this.framesAt = this.environment.now();
     const held = this.supply.interrupted && frames.first + frames.payloads.length <= this.heldUntil;
-    if (afterSilence && !this.supply.interrupted) this.saver.onStall(true);
+    if (afterSilence && !this.supply.interrupted) {
+      this.saver.onStall(true);
+      // So that the edge can clear itself.
+      if (this.feed.edge !== undefined) this.supply.noteSilence(this.feed.edge);
+    }
     if ((this.supply.interrupted && !held) || afterSilence)
       this.place.gateIfStalled(this.buffer.end, held);
     const atOnce =
