@@ -19,3 +19,4 @@ An independent tester (a model) saw these in Chromium, at 69cf4110. A sixth, tha
 
 **Tests.** `web/test/browser/dashboard-faults.test.ts` has every row, with made-up answers for the zone and the second director.
 Also `ClusterHealth.AHandoverChangesNoFigure`, `Figures.AViewerWhoIsHandedOverIsAnArrivalUntilTheOldEdgesReportHasLapsed`, `ClusterHealth.TheHistoryKeepsWhenAnEdgeWasUnheard` and `ViewersWhoAskedTwoFrozenEdgesAreNotCountedTwiceWhenBothWake`.
+The first of those was seen to fail both ways: it reads 140 viewers for 70 if arrivals are always counted, and 0 if they never are.

@@ -84,7 +84,7 @@ TEST(ALoneEdge, ExplainsTheCollapseOfItsLinkToThoseWhoDialAnew) {
 // Its viewers and the director give it up before its word can reach them.
 TEST(KnownBug, AnEdgeWhoseLinkCollapsesIsTakenForCutOff) {
   const auto rewinds = rewinds_in({"", NodeRole::kEdge, Shortage::kLink, 3, 0.15}, -7s);
-  EXPECT_LT(rewinds, 100U);  // So not all of its viewers.
+  EXPECT_LE(rewinds, 6U);  // Of about 100. A successor waits for its word on the others.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rewinds, 0), "rewinds");
 }
 

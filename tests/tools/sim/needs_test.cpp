@@ -68,8 +68,8 @@ TEST(ClusterNeeds, AClassThatNoEdgeCanHoldTakesAStreamOnEach) {
   const Options options{.synthetic_frame_bytes = 7500, .to = 20s};
   const ClusterNeeds needs = size_cluster(trace, simulate(trace, options), options,
                                           {.edge_mbit_s = 100, .server_slots = 1});
-  // An edge holds 53 of them.
-  EXPECT_GE(needs.stream_servers, 1000 / 53);
+  // An edge holds 53 of them, so 19 streams. A fifth and one server are spare.
+  EXPECT_GE(needs.stream_servers, 24 + 1);
 }
 
 TEST(ClusterNeeds, TwoOfThreeZonesCarryEverybody) {
