@@ -1,6 +1,6 @@
 # About one fresh seed in 2,000 fails
 
-**State:** partly fixed
+**State:** a tally. Each seed has its own file and state
 **Cost:** none
 
 Known from the audits before 3915fcf.
@@ -13,4 +13,9 @@ At about 4289cdd, 3 of the 20,000 seeds from 300,000 failed, and 2 of their 400 
 At 99e1246, 4 of the 10,000 from 320,000 failed, and none of their 200 shortage seeds. [Three had one cause](seed-320563.md), which is mended, and 322481 is the mended cause of [K21](K21.md).
 At c475f0f, 3 of the 20,000 from 800,000 failed. [807981](seed-807981.md) is mended, and [800194](seed-800194.md) and [813074](seed-813074.md) are open.
 At e8b29033, 2 of the 20,000 from 900,000 failed, and none of their 400 shortage seeds: [909171](seed-909171.md) and [917191](seed-917191.md), which are traced and open.
+At 338fd5d5, [6 of 20,000 failed](../last-check-0.5.0.md).
 The two earlier fixes that only a seed tests still have no scenario.
+
+Those that are called open above, 318333, 800194, 813074, 909171 and 917191, have all been mended since, as their files say. At 0.5.0, [two](seed-9302983.md) [more](seed-9309893.md) of 20,000 failed, and no later sweep of that size is recorded.
+
+**Test.** None can expect a share of seeds to fail: it would take hours, and any change in what nodes send gives each seed another run. A seed that stays open gets an expected failure of its own, as 719281 has in `KnownBug.TheWindowAfterABurstFromASuccessorIsTooSlow`.

@@ -1,6 +1,6 @@
-# K25: no release night has passed at full size
+# K25: no release night has passed on separate machines
 
-**State:** open
+**State:** open, and carried on in [stolen-time-breaks-promises](stolen-time-breaks-promises.md)
 
 **Cost:** none
 
@@ -10,4 +10,6 @@ Found by the full-size runs. Two had 19 and 406 violations that no stall explain
 
 **Fix.** None tried. It needs separate machines.
 
-**Test.** None shows it.
+**Since then** full-size nights have passed [on one machine](../../docs/scale.md#on-one-machine), so the first title, "no release night has passed at full size", is out of date. [Two more](../zones-on-separate-machines.md) failed on separate machines.
+
+**Test.** None can show the bug itself, which takes about a hundred machines and their hosts' stalls. The likeliest cause has `StolenTime.KnownBugOnPlayersBreaksTheRateAndDelaysSaves` and `StolenTime.KnownBugOnAnEdgeBreaksTheRate`.

@@ -10,4 +10,5 @@ Any order that favours one favours the other. Turns by address would help only w
 
 **Unread connections.** What sixteen of them hold is bounded: [512 KiB and 4 s of frames each](unread-lead-ins.md). At 4 Mbit/s that comes to 40 MiB by arithmetic, for a student who is signed in and can be signed out. Sixteen slow readers of the same lecture need the same room.
 
-**Test.** None. One expected all 200 requests of a flood to be answered before a newcomer's. Under the sanitizers only 30 were, so it did not show the bug every time, and was taken out.
+**Test.** `FloodOfSocketThreads.KnownBugKeepsANewcomerFromAnotherAddressWaitingToItsEnd`. The edge's own thread stands still until a socket thread has read 200 requests and then a newcomer's, so the clock decides nothing. It showed the bug in 300 runs of 300.
+An earlier one had no socket thread, and raced the loop. Under the sanitizers only 30 of the 200 came before the newcomer, so it was taken out.

@@ -1,6 +1,7 @@
 #include "adapters/auth/tokens.h"
 
 #include <absl/strings/escaping.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -291,6 +292,14 @@ TEST_F(Tokens, AKeyThatIsCutShortIsRefusedThoughItsLineEnds) {
   write_private_file(folder.token_keys(), whole + "# whole: " + next.id + "\n" + line);
   folder.add_token_key();
   EXPECT_EQ(read_token_keys(folder.token_keys()).at(2).secret, next.secret.substr(0, 45));
+}
+
+// 0.5.0 took it.
+TEST_F(Tokens, KnownBugAnOwnKeyThatLooksCutShortIsRefused) {
+  const std::string whole = read_file(folder.token_keys());
+  write_private_file(folder.token_keys(), whole + "20260901 " + std::string(32, 'a') + "\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(TokenKeys::load(folder.token_keys())),
+                          "has lost its end");
 }
 
 TEST_F(Tokens, OfALaunchWorkWhereANewKeyHasNotArrivedButNotOnceItIsRetired) {

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include <deque>
@@ -44,6 +45,7 @@ struct Flood : testing::TestWithParam<std::size_t> {
   }
 
   std::size_t answered = 0;
+  std::vector<std::string> paths;  // Of those.
   Duration cost{};
   Recorder edge;
   Peer peer;
@@ -51,13 +53,15 @@ struct Flood : testing::TestWithParam<std::size_t> {
                   .handshake_timeout = 100s,
                   .socket_threads = GetParam(),
                   .max_strangers = 300}};
-  Address address = loop.listen_viewers({kFreePort, [](std::string_view) { return Grant{"ada"}; },
-                                         [this](const HttpRequest&, const HttpReply& reply) {
-                                           std::this_thread::sleep_for(cost);
-                                           ++answered;
-                                           reply({.body = "hello"});
-                                         }},
-                                        edge);
+  Address address =
+      loop.listen_viewers({kFreePort, [](std::string_view) { return Grant{"ada"}; },
+                           [this](const HttpRequest& request, const HttpReply& reply) {
+                             paths.push_back(request.path);
+                             std::this_thread::sleep_for(cost);
+                             ++answered;
+                             reply({.body = "hello"});
+                           }},
+                          edge);
   std::deque<RawSocket> strangers;
 };
 
@@ -172,6 +176,22 @@ TEST_P(FloodOfSocketThreads, IsRefusedWhileTheirHomeHasTooManyRequestsWaiting) {
   const RawSocket later(address);
   later.send(request);
   EXPECT_THAT(status(later), StartsWith("HTTP/1.1 200"));
+}
+
+// The home stands still until all are read, so no thread's speed decides their order.
+TEST_P(FloodOfSocketThreads, KnownBugKeepsANewcomerFromAnotherAddressWaitingToItsEnd) {
+  connect(200);
+  connect(1, "127.0.0.2");
+  const RawSocket& newcomer = strangers.back();
+  for (std::size_t index = 0; index < 200; ++index) strangers[index].send(kRequest);
+  await_socket_threads(200 * kRequest.size());
+  constexpr std::string_view kForPage = "GET /page HTTP/1.1\r\n\r\n";
+  newcomer.send(kForPage);
+  await_socket_threads(200 * kRequest.size() + kForPage.size());
+  run_until(loop, [&] { return answered == strangers.size(); });
+  ASSERT_EQ(std::ranges::count(paths, "/page"), 1);
+  const auto ahead = std::ranges::find(paths, "/page") - paths.begin();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ahead, 200), "ahead");
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "roles/edge/bench.h"
 
 // Key frames that come at once, on an edge's link and on a viewer's own.
@@ -71,6 +73,24 @@ TEST_F(KeyFrames, ThatAViewersLinkCarriesInTimeMakeNoSlowReader) {
   world.run_for(20s);
   EXPECT_EQ(edge->stats().fed_viewers, 20U);
   EXPECT_EQ(edge->stats().detached, 0U);
+}
+
+// As a thousand on 1 Gbit/s. The simulator has no links, and merges them all.
+TEST_F(KeyFrames, KnownBugKeepAHerdInSeveralStreams) {
+  for (int i = 0; i < 50; ++i) {
+    connect({.lecture = BenchLibrary::kSlide, .frame = 0});
+    world.run_for(60ms);
+  }
+  world.run_for(2min);
+  const std::uint64_t streams = streams_served();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(streams, 1U), "streams");
+  EXPECT_LE(streams, 8U);
+  // Nothing but the link keeps them apart.
+  edge_host.machine().set_link(20 * kRate, 20 * kRate);
+  world.run_for(2min);
+  EXPECT_EQ(streams_served(), 1U);
+  EXPECT_EQ(edge->stats().fed_viewers, 50U);
+  for (const Client& client : clients) EXPECT_LT(client.worst_drift(), 0.05);
 }
 
 }  // namespace

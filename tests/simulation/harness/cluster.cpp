@@ -33,13 +33,18 @@ Cluster::Cluster(World& world, const Shape& shape)
   for (int shard = 0; shard < shape.shards; ++shard) {
     setting_.shards.push_back(names("store", shard * shape.replicas, shape.replicas));
   }
+  const auto zone_of = [&shape](int index) -> Zone {
+    if (!shape.zones) return 0;
+    const Zone zone = zone_of_node(index);
+    return shape.two_zones && zone == kZones.back() ? kLargestZone : zone;
+  };
   for (const Address& name : names("store", 0, shape.shards * shape.replicas)) {
     const int seat = std::ssize(replicas) % shape.replicas;
-    replicas.emplace_back(setting_, name).set_zone(shape.zones ? zone_of_node(seat) : 0);
+    replicas.emplace_back(setting_, name).set_zone(zone_of(seat));
   }
-  const auto start_next = [this](auto& role, const Address& name) {
+  const auto start_next = [&](auto& role, const Address& name) {
     Node& node = role.emplace_back(setting_, name);
-    if (setting_.shape.zones) node.set_zone(zone_of_node(std::ssize(role) - 1));
+    if (shape.zones) node.set_zone(zone_of(std::ssize(role) - 1));
     const Zone central = setting_.shape.stream_zone;
     if (node.role() == NodeRole::kStream && central != 0) node.set_zone(central);
     node.start();

@@ -37,6 +37,7 @@ struct Shape {
   Duration handshake = 500us;
   bool proxy = false;  // Viewers shake hands with the host "proxy", which takes that time.
   bool zones = false;
+  bool two_zones = false;          // With `zones`: the third's nodes stand in the first.
   bool listed = false;             // Each zone lists its students' networks.
   Zone stream_zone = 0;            // If any, all stream servers stand there.
   bool unlike_edge_names = false;  // So that no list of owners can shorten a route.
