@@ -95,13 +95,6 @@ struct LedgerOptions {
   std::string trouble;  // Why a backup could not use it.
 };
 
-// The store's part of a command stands, and is shown, though a studio or etcd does not answer.
-[[noreturn]] void fail_after(const std::string& done, const char* undone,
-                             const std::exception& why) {
-  std::cout << done << '\n';
-  throw std::runtime_error(fmt::format("{}, as {}. Run this again", undone, why.what()));
-}
-
 std::string export_data(Console& console, const Config& config, const std::string& issuer,
                         const Student& student) {
   const StudentId id(without_prefix(student.stored_id));

@@ -46,10 +46,8 @@ Command::Action define(CLI::App& app) {
     try {
       if (to_do.empty()) note_ledger(settings, ledger, console.session().layout().store);
     } catch (const std::exception& error) {
-      throw std::runtime_error(fmt::format(
-          "the student is signed out, but an older copy of the ledger could undo that, as {}. Run "
-          "this again, or make a backup",
-          error.what()));
+      fail_after("The student is signed out.", "an older copy of the ledger could undo that",
+                 error);
     }
     // A platform gives `iat` in whole seconds, so its tokens of this second are void too.
     std::this_thread::sleep_for(1s);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <iostream>
+
 #include "adapters/auth/key_folder.h"
 #include "adapters/net/event_loop.h"
 #include "base/config/config.h"
@@ -60,6 +62,13 @@ inline Layout find_layout(const Config& config) {
   };
   console.run(find());
   return console.session().layout();
+}
+
+// The store's part of a command stands, and is shown, though a studio or etcd does not answer.
+[[noreturn]] inline void fail_after(const std::string& done, const char* undone,
+                                    const std::exception& why) {
+  std::cout << done << '\n';
+  throw std::runtime_error(fmt::format("{}, as {}. Run this again", undone, why.what()));
 }
 
 }  // namespace convoy::store

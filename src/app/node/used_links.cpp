@@ -48,14 +48,20 @@ UsedLinks::UsedLinks(const std::filesystem::path& folder, PositionStore& store)
 
 void UsedLinks::remember(std::uint64_t link, std::uint64_t expiry_s) {
   if (expiries_.emplace(link, expiry_s).second) links_.push_back({link, expiry_s});
+  soonest_expiry_s_ = std::min(soonest_expiry_s_, expiry_s);
   if (links_.size() <= kMost) return;
   expiries_.erase(links_.front().name);
   links_.pop_front();
 }
 
 void UsedLinks::forget_expired() {
-  std::erase_if(links_, [this, now_s = std::time(nullptr)](const Link& link) {
-    return has_expired(link.expiry_s, now_s) && expiries_.erase(link.name) > 0;
+  const std::time_t now_s = std::time(nullptr);
+  if (!has_expired(soonest_expiry_s_, now_s)) return;
+  soonest_expiry_s_ = UINT64_MAX;
+  std::erase_if(links_, [&](const Link& link) {
+    if (has_expired(link.expiry_s, now_s)) return expiries_.erase(link.name) > 0;
+    soonest_expiry_s_ = std::min(soonest_expiry_s_, link.expiry_s);
+    return false;
   });
 }
 

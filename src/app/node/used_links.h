@@ -39,6 +39,7 @@ class UsedLinks {
   std::size_t records_in_file_ = 0;
   std::deque<Link> links_;  // The latest is last.
   std::unordered_map<std::uint64_t, std::uint64_t> expiries_;
+  std::uint64_t soonest_expiry_s_ = UINT64_MAX;  // None of them has an earlier one.
   std::mt19937_64 random_{std::random_device()()};
   std::size_t unchecked_ = 0;  // So many of the first, since a loss was found.
   std::size_t asking_ = 0;
