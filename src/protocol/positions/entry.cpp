@@ -14,6 +14,7 @@ namespace endian = boost::endian;
 constexpr std::size_t kSlotBytes = 2;
 constexpr std::size_t kLectureBytes = 4;
 constexpr std::size_t kLengthBytes = 2;
+constexpr std::size_t kNoteNameBytes = kSlotBytes + sizeof(XXH128_hash_t);
 constexpr std::size_t kUsualEntryBytes = 48;  // Or more.
 
 const unsigned char* data_of(std::string_view text) {
@@ -35,10 +36,11 @@ bool is_key(std::string_view key) {
 }
 
 std::string encode_key(const PositionKey& key) {
-  const bool names_slot = key.lecture == kErasures && key.student.size() >= kSlotBytes;
+  const bool is_note = key.lecture == kNoLecture && key.student.size() == kNoteNameBytes;
+  const bool names_slot = is_note || (key.lecture == kErasures && key.student.size() >= kSlotBytes);
   std::string encoded =
       slot_boundary(names_slot ? slot_of(key.student) % kSlots : slot_for(key.student));
-  encoded += key.student;
+  encoded.append(key.student, is_note ? kSlotBytes : 0);
   append_big_endian(encoded, key.lecture);
   return encoded;
 }
@@ -54,7 +56,10 @@ std::string key_of_note(const PositionKey& record, std::uint64_t viewing) {
 }
 
 PositionKey decode_key(std::string_view key) {
-  return {StudentId(student_of(key)), lecture_of(key)};
+  // A note's slot cannot be computed from its hash, so it stays part of the name.
+  const bool is_note =
+      lecture_of(key) == kNoLecture && key.size() == kNoteNameBytes + kLectureBytes;
+  return {StudentId(is_note ? key.substr(0, kNoteNameBytes) : student_of(key)), lecture_of(key)};
 }
 
 std::string_view student_of(std::string_view key) {

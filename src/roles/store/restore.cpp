@@ -239,6 +239,9 @@ struct Restorer {
 
   Task<> restore(const Entry& entry) {
     PositionKey key = decode_key(entry.key);
+    // A note cannot follow its record to another name.
+    if (key.lecture == kNoLecture && key != kSourceOfBackup && !renames && decode_fact(entry.value))
+      return write_entry(session, entry);
     if (key.lecture >= kErasures || key == kLedgerOfStore || is_about_first_issuer(key.student))
       return {};
     if (decode_fact(entry.value)) return write_entry(session, entry);

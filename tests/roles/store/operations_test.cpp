@@ -50,6 +50,26 @@ TEST_F(Operations, ReservationsAndFactsGoThroughMoves) {
     EXPECT_EQ(cluster.read(key(kKeys + i)).fact, (Fact{{{i, i}}}));
 }
 
+TEST_F(Operations, NotesOfReplacedPlacesGoThroughMovesAndRestores) {
+  const auto note = [](StoreCluster& on, std::size_t number, std::optional<Fact> written) {
+    std::optional<Fact> stored;
+    on.await([&](Time now) {
+      PositionStore::Request request{.key = key(number), .note_of = 9};
+      if (written) request.written = *written;
+      on.client.submit(now, request, [&](Time, const auto& result) { stored = result.fact; });
+    });
+    return stored;
+  };
+  for (std::size_t i = 1; i < 20; ++i) note(cluster, i, Fact{{{i, i}}});
+  OperatedStore other(1, 2);
+  other.restore(cluster.back_up());
+  ASSERT_TRUE(add_shard(StoreCluster::shard(1)).success);
+  for (std::size_t i = 1; i < 20; ++i) {
+    EXPECT_EQ(note(cluster, i, std::nullopt), (Fact{{{i, i}}})) << "moved";
+    EXPECT_EQ(note(other, i, std::nullopt), (Fact{{{i, i}}})) << "restored";
+  }
+}
+
 TEST_F(Operations, ARestoreBringsBackALaterSaveOfTheViewingThatOwnsThePosition) {
   cluster.write(key(1), record(2, 7));
   OperatedStore other(1, 2);
