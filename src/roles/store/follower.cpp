@@ -167,8 +167,12 @@ Task<> Follower::follow(Time now) {
   const pb::Reply& last = replies.back();
   note_head(last);
   if (legacy_ != Legacy::kOffered || testator != peer_.incarnation || comparison_) co_return;
-  // Its votes on the next layout are not copied.
-  const bool whole = last.incarnation() == testator && last.promised_ballot() == 0;
+  // Its votes on the next layout are not copied, so this replica's own must stand for them.
+  pb::Reply own;
+  keeper_.report_votes(own);
+  const bool whole = last.incarnation() == testator &&
+                     last.promised_ballot() <= own.promised_ballot() &&
+                     last.accepted().ballot() <= own.accepted().ballot();
   legacy_ = whole ? Legacy::kCopied : Legacy::kNone;
 }
 

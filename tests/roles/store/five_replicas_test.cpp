@@ -147,6 +147,28 @@ TEST(OrderlyStop, NoPeerThatMissedTheNextRunSpeaksForALaterOne) {
   EXPECT_EQ(served_without_one, 1);
 }
 
+Session::Command prepare_and_leave(Session& session, std::vector<Address> voters) {
+  co_await session.find_layout();
+  store::pb::Request request;
+  request.set_prepare(1);
+  co_await session.caller().ask_all(session.now, voters, request);
+  co_return "";
+}
+
+TEST(OrderlyStop, CoversAnOpenVoteOnlyIfTheHeirHasCastItToo) {
+  for (const std::vector<Address>& voters : {std::vector<Address>{"a0", "b0"}, {"b0"}}) {
+    Shard shard(3);
+    shard.stop({"c0"});
+    {
+      const Operator<prepare_and_leave> job(shard.world.host("operator"), shard.seeds(), voters);
+      ASSERT_TRUE(shard.run_until([&] { return job.session().outcome().has_value(); }));
+    }
+    shard.stop_in_order("b0");
+    shard.start({"b0"});
+    EXPECT_EQ(shard.run_until_ready({"b0"}, 30s), voters.size() == 2);
+  }
+}
+
 TEST(OrderlyStop, CoversNoCrashAfterIt) {
   Shard shard(3);
   shard.stop({"c0"});
