@@ -73,12 +73,14 @@ void Recovery::meet_again(Time now, Viewer& viewer, const wire::Play& play) {
     stream = &table_.create(now, *viewer.group, viewer.lecture, frame, table_.postponed_until());
     place.stream = stream->id();
     meeting_places_.insert(place);
-    gatherings_[stream->id()] = {.began = now, .place = place};
+    gatherings_[stream->id()] = {
+        .began = now, .place = place, .victims = SourcePool::Victims::kOverdue};
   }
   Gathering& gathering = gatherings_.at(stream->id());
   gathering.open_until =
       std::min(now + promise::kGatheringQuiet, gathering.began + promise::kLongestGathering);
   gathering.last_asked = now;
+  if (play.waited <= promise::kRecovery) gathering.victims = SourcePool::Victims::kInTime;
   table_.seat(now, viewer, *stream, frame);
   ask(now, viewer.victim, play.save.has_value(), std::nullopt);
   viewer.victim.silent_edge_ = play.silent;
@@ -184,7 +186,7 @@ void Recovery::restart(Time now, const Gathering& gathering, SharedStream& strea
   if (gathering.place) stream.move_to(stream.earliest_needed());
   const bool lead_in = gathering.place && gathering.place->old_stream == 0;
   table_.open_source(now, stream, lead_in, stream.demand(), now + promise::kTimeToFindSlot,
-                     /*queue_until=*/{}, /*can_wait=*/false, /*for_victims=*/true);
+                     /*queue_until=*/{}, /*can_wait=*/false, gathering.victims);
 }
 
 // Without a quorum, a viewer who has run out of video may not go on past their last acknowledged

@@ -41,6 +41,7 @@ class Recovery {
     Time open_until;  // More companions are expected until then.
     Time last_asked;
     std::optional<MeetingPlace> place;  // Absent if the stream was running here.
+    SourcePool::Victims victims = SourcePool::Victims::kInTime;
   };
 
   static void ask(Time now, Viewer::Victim& victim, bool has_place,

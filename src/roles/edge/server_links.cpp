@@ -226,6 +226,15 @@ bool ServerLinks::misses_a_server() const {
   });
 }
 
+std::vector<LinkId> ServerLinks::booked_out(std::uint64_t millislots) const {
+  std::vector<LinkId> links;
+  for (const auto& [address, server] : servers_) {
+    if (!has_room(server, server.promised_millislots + millislots, Demand::kOwed))
+      links.push_back(server.link);
+  }
+  return links;
+}
+
 std::vector<LinkId> ServerLinks::guarded() const {
   std::vector<LinkId> links;
   for (const auto& [address, server] : servers_) {

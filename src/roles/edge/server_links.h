@@ -115,6 +115,8 @@ class ServerLinks : public VideoLinkHandler {
   // What limits most of the servers.
   wire::Shortage tightest() const;
   std::vector<LinkId> guarded() const;
+  // Those that have no room for so much beside what is promised.
+  std::vector<LinkId> booked_out(std::uint64_t millislots) const;
   // A server has just failed, and the others cannot take all that it carried.
   bool short_for_victims(Time now) const { return now < short_until_; }
   void set_congested(bool congested) { congested_ = congested; }

@@ -110,8 +110,11 @@ ServerLinks::Server* SourcePool::pick(Time now, const Source& source, Demand dem
   }
   const Request& request = source.request;
   const auto cached = request.lecture.fetched ? std::optional(request.group.lecture) : std::nullopt;
-  ServerLinks::Server* server = links_.pick(
-      now, millislots_for(request.lecture, request.group.speed), demand, except, cached);
+  const std::uint64_t millislots = millislots_for(request.lecture, request.group.speed);
+  // Unless capacity was lost, nobody who is playing may stall for their sake.
+  if (request.victims == Victims::kOverdue && !source.started() && !links_.short_for_victims(now))
+    std::ranges::copy(links_.booked_out(millislots), std::back_inserter(except));
+  ServerLinks::Server* server = links_.pick(now, millislots, demand, except, cached);
   // Another slow server would answer no sooner.
   const bool has_server = source.trial.server != nullptr || source.active.server != nullptr;
   return server != nullptr && has_server && links_.suspect(now, *server) ? nullptr : server;
@@ -152,7 +155,7 @@ Open& SourcePool::ask(Time now, StreamId stream, Source& source, ServerLinks::Se
   open.set_first(std::max(source.next, request.first));
   open.set_lead_in(source.next < request.first);
   open.set_can_wait(request.can_wait && !source.started());
-  open.set_for_victims(request.for_victims && !source.started());
+  open.set_for_victims(request.victims != Victims::kNone && !source.started());
   if (demand == Demand::kNew) {
     open.set_newcomer_level(server->newcomer_level);
   } else if (!source.evicted_from.empty()) {

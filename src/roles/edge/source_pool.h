@@ -34,6 +34,10 @@ class SourcePool : ServerLinks::Listener {
     virtual Duration watched_since(StreamId stream) = 0;
   };
 
+  // Those who are overdue have stood for longer than a recovery takes, as when their own network
+  // failed. Their slots have been given away.
+  enum class Victims : std::uint8_t { kNone, kInTime, kOverdue };
+
   struct Request {
     GroupKey group;
     LectureInfo lecture;
@@ -44,7 +48,7 @@ class SourcePool : ServerLinks::Listener {
     Time queue_until;  // If every server is full. Owed demand queues until its deadline anyway.
     std::size_t viewers = 1;
     bool can_wait = false;  // A refusal stops nobody who is playing.
-    bool for_victims = false;
+    Victims victims = Victims::kNone;
   };
 
   SourcePool(Network& network, const EdgeDirectory& directory, const Library& library,

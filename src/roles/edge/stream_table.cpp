@@ -53,11 +53,12 @@ SharedStream& StreamTable::create(Time now, GroupKey group, const LectureInfo& l
 }
 
 void StreamTable::open_source(Time now, SharedStream& stream, bool lead_in, Demand demand,
-                              Time deadline, Time queue_until, bool can_wait, bool for_victims) {
+                              Time deadline, Time queue_until, bool can_wait,
+                              SourcePool::Victims victims) {
   sources_.open(
       now, stream.id(),
       {stream.group(), stream.lecture(), stream.first_missing(), lead_in || stream.lacks_lead_in(),
-       demand, deadline, queue_until, stream.audience_size(), can_wait, for_victims});
+       demand, deadline, queue_until, stream.audience_size(), can_wait, victims});
 }
 
 SharedStream* StreamTable::find(StreamId id) {

@@ -43,7 +43,8 @@ class StreamTable : SourcePool::Listener {
   SharedStream& create(Time now, GroupKey group, const LectureInfo& lecture, Frame first,
                        Time start_time = {});
   void open_source(Time now, SharedStream& stream, bool lead_in, Demand demand, Time deadline,
-                   Time queue_until = {}, bool can_wait = false, bool for_victims = false);
+                   Time queue_until = {}, bool can_wait = false,
+                   SourcePool::Victims victims = SourcePool::Victims::kNone);
   SharedStream* find(StreamId id);
   SharedStream* next_to_pass(Time now, GroupKey group, Frame frame, Duration within,
                              StreamId except = 0);

@@ -855,6 +855,27 @@ TEST_F(Admitting, ABookingTakesAPromiseAndNoStreamAndIsRefusedWhenNoneIsLeft) {
   EXPECT_EQ(ahead_of_a_stream.frames.at(0).frame, 200U);
 }
 
+TEST_F(Admitting, ThoseWhoReturnFromALongOutageTakeTheReserveButNoPromisedSlot) {
+  start(1, 10);
+  for (Frame i = 0; i < 8; ++i) play(i * 5000);
+  world.run_for(1s);
+  const Client& booked = book(50'000, 4s, "ann");
+  world.run_for(1s);
+  const auto come_back = [this](Frame frame, const StudentId& student) -> const Client& {
+    wire::Play play = recovery(frame, pass_at(frame, student));
+    play.waited = 10s;
+    const Client& client = connect(play, student);
+    world.run_for(500ms);
+    return client;
+  };
+  const Client& first = come_back(60'000, "bea");
+  const Client& second = come_back(70'000, "cy");
+  world.run_for(5s);
+  EXPECT_FALSE(booked.frames.empty());
+  EXPECT_FALSE(first.frames.empty());
+  EXPECT_EQ(second.told<wire::Detached>().size(), 1U);
+}
+
 TEST_F(Admitting, TheSlotOfOneWhoHaltsIsKeptWhileTheyAskAgain) {
   fill_up_to_the_reserve();
   clients.front().send(wire::Halt{});
