@@ -504,3 +504,16 @@ test("taking an offer in a full cluster keeps the student's room there", async (
   await assertKeeps(page, session, [left]);
   assert.equal(page.openConnections.length, 1);
 });
+
+test("a press from before a sleep of over a day is dated in seconds", async (t) => {
+  const page = returning(t);
+  page.a.saveFailure = "no_quorum";
+  let date = 0;
+  t.mock.method(Date, "now", () => date);
+  await play(page, await page.open(500));
+  assert.equal(page.saves.at(-1)!.pressed_s, undefined);
+  date += 25 * 3600_000;
+  await page.run(10_000);
+  const { pressed_ms, pressed_s } = page.saves.at(-1)!;
+  assert.deepEqual([pressed_ms, pressed_s], [undefined, 25 * 3600]);
+});

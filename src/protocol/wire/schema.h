@@ -74,6 +74,7 @@ void fields(auto& io, Is<Save> auto& save) {
   io.optional("seen", save.seen);
   io.optional("paused_ms", save.paused_ago);
   io.optional("stamp", save.stamp);
+  io.optional("pressed_s", save.pressed_s);
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
 }
 
@@ -197,6 +198,7 @@ void fields(auto& io, Is<Ticket> auto& ticket) {
   io.optional("position", ticket.position);
   io.optional("places", ticket.places);
   io.optional("stamp", ticket.stamp);
+  io.optional("unread", ticket.unread);
 }
 
 void fields(auto& io, Is<Source> auto& source) { io.required("server", source.server); }

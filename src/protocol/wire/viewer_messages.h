@@ -56,6 +56,7 @@ struct Save {
   std::optional<Seen> seen;
   std::optional<Duration> paused_ago;
   std::optional<std::uint64_t> stamp;  // Of the latest ticket, or 0.
+  std::uint32_t pressed_s = 0;         // In place of a `pressed_ago` that is too long for the wire.
 };
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
@@ -243,6 +244,7 @@ struct Ticket {
   std::optional<Frame> position;  // The first place, which a save with this epoch overtakes.
   std::vector<KeptPlace> places;
   std::uint64_t stamp = 0;  // A save that names it was written after this ticket.
+  bool unread = false;      // The store has not answered, so `places` may be outdated or missing.
 };
 
 // Names the stream server behind the frames, so that a client's record shows whom a failure hit.

@@ -277,20 +277,23 @@ bool PositionWriter::is_spent(Time now, const Places& stored) const {
 }
 
 // A save may have been on its way for any time, but it was written after its connection's
-// admission.
+// admission, and after any ticket that it names.
 bool PositionWriter::follows_erasure(Time now, const PositionRecord& record) const {
   if (in_hand_.epoch >= record.erased) return true;
   if (!in_hand_.pressed_ago) return false;
-  return store_.clock(now, key_) > record.erased + (now - opened_ + *in_hand_.pressed_ago) / 1us;
+  const Time written = in_hand_.stamp ? std::max(opened_, in_hand_after_) : opened_;
+  return store_.clock(now, key_) > record.erased + (now - written + *in_hand_.pressed_ago) / 1us;
 }
 
 // The save was written before it came. An erasure is dated a margin late, and one that is still
 // ahead says nothing of the order.
 bool PositionWriter::precedes_erasure(Time now, const PositionRecord& record) const {
-  if (in_hand_.epoch >= record.erased || !in_hand_.pressed_ago) return false;
+  if (in_hand_.epoch >= record.erased || (!in_hand_.pressed_ago && in_hand_.pressed_s == 0))
+    return false;
+  const Duration exact = in_hand_.pressed_ago.value_or(kUnknownAge);
+  const Duration age = exact != kUnknownAge ? exact : std::chrono::seconds(in_hand_.pressed_s);
   const WallTime clock = store_.clock(now, key_);
-  return before(clock, now - in_hand_came_ + *in_hand_.pressed_ago) <
-             before(record.erased, kErasureMargin) &&
+  return before(clock, now - in_hand_came_ + age) < before(record.erased, kErasureMargin) &&
          record.erased <= clock;
 }
 
@@ -328,9 +331,11 @@ void PositionWriter::answer(Time now) {
                                    std::move(others)});
   }
   if (!in_hand_.claim || (!kept && precedes_erasure(now, record))) {
-    // A pause may only seem the later one, as its save has been held up on the way.
+    // A pause may only seem the later one, as its save has been held up on the way. So may a press.
+    const bool press_in_doubt =
+        in_hand_.pressed_ago && in_hand_.stamp && !is_recent(now) && !precedes_erasure(now, record);
     if (kept ? !is_recent(now) && paused_after(now, stored.front(), in_hand_came_)
-             : follows_erasure(now, record))
+             : follows_erasure(now, record) || press_in_doubt)
       return finish(now, ticket_to_repeat(now));
     return finish(now, wire::Unsaved{in_hand_.sequence, wire::UnsavedReason::kSuperseded,
                                      record.place(), kept, kept ? epoch(0) : 0, std::move(others)});

@@ -82,8 +82,11 @@ void Saving::on_save_failed(Time now, Viewer& viewer, wire::Unsaved unsaved) {
   if (viewer.victim.sent_away()) return;
   // One who has dialled anew may not have heard it.
   if (listener_.overloaded(now)) sender_.tell(now, viewer, wire::Overloaded{});
-  if (viewer.writer->failure() != PositionStore::Failure::kNoQuorum || listener_.hindered(now))
-    return sender_.tell(now, viewer, viewer.writer->ticket_to_repeat(now));
+  if (viewer.writer->failure() != PositionStore::Failure::kNoQuorum || listener_.hindered(now)) {
+    wire::Ticket ticket = viewer.writer->ticket_to_repeat(now);
+    ticket.unread = true;
+    return sender_.tell(now, viewer, ticket);
+  }
   if (const Address silent = viewer.victim.silent_edge(); !silent.empty()) {
     const auto health = listener_.health_of(now, silent, viewer.victim.silent_since());
     if (!health) return viewer.writer->repeat_in_haste();

@@ -78,7 +78,9 @@ wire::Save Saver::take(Time now) {
           // A ticket that comes after a pause is of no use.
           .awaited = claiming_ && behind_,
           .paused_ago = moved_in_pause_ ? std::nullopt : since(paused_at_),
-          .stamp = stamp_};
+          .stamp = stamp_,
+          .pressed_s = static_cast<std::uint32_t>(
+              since(pressed_at_) ? 0 : (now - pressed_at_.value_or(now)) / 1s)};
 }
 
 void Saver::on_link_changed(Time now) { send_at_ = std::min(send_at_, now); }

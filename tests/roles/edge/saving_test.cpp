@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "roles/edge/bench.h"
 #include "roles/edge/position_writer.h"
@@ -734,13 +733,61 @@ TEST_F(Saving, APressThatWasMadeOfflineBeforeAnErasureGetsNoTicket) {
   EXPECT_THAT(places(), ElementsAre(1225));
 }
 
-// A player states no age of over a day.
-TEST_F(Saving, KnownBugAPressFromOverADayBeforeAnErasureGetsATicket) {
-  erase();
-  world.run_for(8s);
+TEST_F(Saving, APressThatIsDaysOldGetsATicketOnlyIfItCameAfterTheErasure) {
+  merge_into(store.records[kAna], erasure_at(store.clock(world.now(), kAna) - 48h / 1us));
   Client& client = start_in_an_outage(900);
-  send(client, {.position = 1200, .claim = true, .stamp = 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client.told<wire::Ticket>().size(), 0U), "Ticket");
+  send(client, {.position = 1200, .claim = true, .stamp = 0, .pressed_s = 49h / 1s});
+  EXPECT_THAT(client.told<wire::Ticket>(), ElementsAre());
+  EXPECT_FALSE(client.told<wire::Unsaved>().back().kept);
+  send(client, {.position = 1200, .claim = true, .stamp = 0, .pressed_s = 47h / 1s});
+  EXPECT_EQ(client.told<wire::Ticket>().size(), 1U);
+}
+
+TEST_F(Saving, AFirstSaveThatComesWithARecoveryIsRefusedOnlyIfItsPressWasBeforeTheErasure) {
+  erase();
+  world.run_for(10s);
+  for (const bool claim : {true, false}) {
+    for (const Duration age : {20s, 1s}) {
+      wire::Play play{.lecture = 7, .frame = 900, .reason = wire::PlayReason::kRecover};
+      play.viewing = 1 + clients.size();
+      play.save = {.sequence = 1, .position = 900, .claim = claim, .pressed_ago = age, .stamp = 0};
+      const Client& client = connect(play, "ana");
+      world.run_for(200ms);
+      EXPECT_EQ(client.told<wire::Ticket>().size(), age == 1s ? 1U : 0U);
+      EXPECT_EQ(client.told<wire::Unsaved>().size(), age == 1s ? 0U : 1U);
+    }
+  }
+}
+
+TEST_F(Saving, ATicketDatesThePressOfAPauseOnAConnectionThatIsOlderThanTheErasure) {
+  Client& client = watch_and_save(100);
+  erase();
+  world.run_for(10s);
+  // The first was held up on its way.
+  for (const Duration true_age : {15s, 4s}) {
+    wire::Save save{.position = 175, .pressed_ago = 3s, .paused_ago = 0s, .stamp = 0};
+    send(client, save);
+    save.stamp = client.told<wire::Ticket>().at(true_age == 15s ? 0 : 1).stamp;
+    save.pressed_ago = true_age;
+    send(client, save);
+    EXPECT_EQ(places(), true_age == 15s ? std::vector<Frame>() : std::vector<Frame>{175});
+    world.run_for(promise::kRecovery);
+  }
+}
+
+TEST_F(Saving, ATicketListsThePlacesOrSaysThatTheyWereNotRead) {
+  watch_and_save(100);
+  Client& phone = connect({.lecture = 7, .frame = 900, .feed = false}, "ana");
+  for (const auto& [name, server] : servers) world.cut(name, "*");
+  world.run_for(3s);
+  store.quorum = false;
+  save(phone, 900, {}, true);
+  EXPECT_TRUE(phone.told<wire::Ticket>().at(0).unread);
+  store.quorum = true;
+  save(phone, 900, {}, true);
+  const wire::Ticket read = phone.told<wire::Ticket>().at(1);
+  EXPECT_FALSE(read.unread);
+  EXPECT_EQ(read.places.at(0).frame, places().front());
 }
 
 TEST_F(Saving, AnErasureByAClockThatIsAheadHoldsUpNoPress) {

@@ -1,4 +1,5 @@
 #include "tools/player/player_fixture.h"
+#include "tools/player/saver.h"
 
 namespace convoy::testing {
 namespace {
@@ -253,6 +254,20 @@ TEST_F(Failures, SavesNameTheirStartAndTheirPressUntilOneIsStored) {
   EXPECT_EQ(a.saves.back().position, 110);
   EXPECT_EQ(a.saves.back().from, std::nullopt);
   EXPECT_EQ(a.saves.back().pressed_ago, std::nullopt);
+}
+
+TEST_F(Failures, APressThatIsOverADayOldIsDatedInSeconds) {
+  struct : LinkHandler {
+    void on_message(Time, LinkId, Encoding, std::string_view) override {}
+    void on_close(Time, LinkId) override {}
+  } links;
+  player::Context context{client, links, *this, *this, {}, Random(1)};
+  player::Saver saver(context, 7);
+  saver.press(now());
+  EXPECT_EQ(saver.take(now() + 23h).pressed_s, 0U);
+  const wire::Save save = saver.take(now() + 25h);
+  EXPECT_EQ(save.pressed_ago, std::nullopt);
+  EXPECT_EQ(save.pressed_s, 25h / 1s);
 }
 
 TEST_F(Failures, ASupersededViewingWhosePlaceIsKeptSavesOnWithNoClaim) {

@@ -42,6 +42,8 @@ export interface Save {
   client?: number;
   /** Since the press of play, until a save is stored. */
   pressed_ms?: number;
+  /** In its place after a day. */
+  pressed_s?: number;
   /** It is not to be gathered with routine saves. */
   awaited?: boolean;
   seen?: Seen;

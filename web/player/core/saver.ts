@@ -158,11 +158,14 @@ export class Saver {
     this.onTheirWay.set(position, sequence);
     const { client, device } = this.options;
     const save = { sequence, position, interrupted, epoch, claim: this.claims, client };
+    const pressed = this.since(this.pressedAt);
+    const recent = (ms?: number) => (ms! <= LONGEST_DURATION_MS ? ms : undefined);
     return {
       ...save,
       from: device.from,
-      pressed_ms: this.since(this.pressedAt),
-      paused_ms: this.since(this.paused),
+      pressed_ms: recent(pressed),
+      pressed_s: pressed! > LONGEST_DURATION_MS ? Math.floor(pressed! / 1000) : undefined,
+      paused_ms: recent(this.since(this.paused)),
       stamp: this.stamp,
     };
   }
@@ -196,8 +199,7 @@ export class Saver {
   private since(then?: Moment): number | undefined {
     if (!then) return undefined;
     const { at, wallTime } = this.moment;
-    const time = Math.max(at - then.at, wallTime - then.wallTime);
-    return time <= LONGEST_DURATION_MS ? Math.round(time) : undefined;
+    return Math.round(Math.max(at - then.at, wallTime - then.wallTime));
   }
 
   private get claims(): boolean {
