@@ -11,6 +11,6 @@ An independent tester (a model) found it. One replica was killed. Another got SI
 
 [The first attempt lost saves](stale-heir-loses-saves.md), as both peers were heirs. With one, every start that serves has made itself known to the heir: it used either the heir or both peers. So no run can come between unnoticed.
 
-It waits for both peers as before if the heir has restarted, if copying took longer than the 1.5 s, if its own disk is lost, if a vote on the layout was open, or if the shard has yet to agree on a retention period.
+It waits for both peers as before if the heir has restarted, if copying took longer than the 1.5 s, if its own disk is lost, if it had cast [a vote on the layout](open-vote-stops-orderly-restart.md) that the heir had not, or if the shard has yet to agree on a retention period.
 
 **Tests.** The three of `OrderlyStop`. `Storm.NoCutLogHungDiskOrOrderlyStopLosesAPosition` draws such stops beside old disks, and catches an heir that does not copy.

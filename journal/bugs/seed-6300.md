@@ -12,4 +12,4 @@ We had suspected [returning overtaken requests' slots at once](seed-1402757.md),
 
 **Left.** The edge goes by the server's last report, so two that return at different edges within one tick can still take a promised slot between them.
 
-**Test.** `Admitting.ThoseWhoReturnFromALongOutageTakeTheReserveButNoPromisedSlot`, and the seed.
+**Test.** `Admitting.ThoseWhoReturnFromALongOutageTakeTheReserveButNoPromisedSlot`, and the seed in `Simulation.ABookedViewerKeepsTheirSlotOnAServerOfTen`.

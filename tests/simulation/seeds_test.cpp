@@ -1,5 +1,5 @@
 #include <fmt/ranges.h>
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include "simulation/harness/random_run.h"
 
@@ -7,23 +7,6 @@ namespace convoy::testing {
 namespace {
 
 constexpr std::uint32_t kShards = 32;
-
-// journal/bugs/seed-N.md has each. A change in what nodes send gives a seed another run.
-struct OpenBug {
-  std::uint32_t seed;
-  std::string_view weather;
-  const char* problem;
-};
-
-constexpr std::array<OpenBug, 1> kOpenBugs{{
-    {6300, "ten-slots", "no frame on the screen for 1.371 s"},
-}};
-
-bool shows_open_bug(std::uint32_t seed, Weather weather) {
-  return std::ranges::any_of(kOpenBugs, [&](const OpenBug& bug) {
-    return bug.seed == seed && bug.weather == name_of(weather);
-  });
-}
 
 void expect_a_good_run(std::uint32_t seed, Weather weather) {
   const RunResult result = run_seed(seed, weather);
@@ -43,25 +26,15 @@ TEST_P(Seeds, KeepThePromises) {
     // Before the run, so that a crash names its seed too.
     fmt::print("seed {}\n", seed);
     std::fflush(stdout);
-    for (const Weather weather : weathers_of(seed)) {
-      if (!shows_open_bug(seed, weather)) expect_a_good_run(seed, weather);
-    }
+    for (const Weather weather : weathers_of(seed)) expect_a_good_run(seed, weather);
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Random, Seeds, ::testing::Range(0U, kShards));
 
-TEST(KnownBug, EachOfTheseSeedsHasItsOneProblem) {
-#ifdef __clang__
-  GTEST_SKIP() << "These runs are known only with GCC, and another compiler may draw others.";
-#endif
-  for (const OpenBug& bug : kOpenBugs) {
-    std::vector<std::string> problems;
-    for (const Weather weather : weathers_of(bug.seed)) {
-      if (shows_open_bug(bug.seed, weather)) problems = run_seed(bug.seed, weather).problems;
-    }
-    EXPECT_THAT(problems, ::testing::ElementsAre(::testing::HasSubstr(bug.problem))) << bug.seed;
-  }
+// Two who returned from an outage of their own took the slot that was promised to another.
+TEST(Simulation, ABookedViewerKeepsTheirSlotOnAServerOfTen) {
+  expect_a_good_run(6300, Weather::kTenSlots);
 }
 
 TEST(Simulation, ASeedAlwaysGivesTheSameRun) {
