@@ -210,6 +210,16 @@ TEST_F(StoreCommands, AnOutdatedCopyOfTheLedgerIsRefusedUntilItsOwnStoreHasMende
   EXPECT_EQ(resume(positions_), positions_);
 }
 
+TEST_F(StoreCommands, TheLatestLedgerStaysCurrentAfterABackupHasMendedACopy) {
+  const auto in = [&](const char* name) { return (folder_.path() / name).string(); };
+  operate({"positions", "backup", in("monday"), "--ledger", in("latest")});
+  std::filesystem::copy(in("latest"), in("copy"));
+  operate({"positions", "erase", "student1", "--issuer", "none", "--ledger", in("latest")});
+  operate({"positions", "backup", in("tuesday"), "--ledger", in("copy")});
+  operate({"positions", "backup", in("wednesday"), "--ledger", in("latest")});
+  operate({"positions", "restore", in("wednesday"), "--ledger", in("latest")});
+}
+
 TEST_F(StoreCommands, ABackupOfAStoreThatLostAnErasureDoesNotVouchForAnOutdatedLedger) {
   namespace fs = std::filesystem;
   const auto in = [&](const std::string& name) { return (folder_.path() / name).string(); };

@@ -10,6 +10,7 @@
 #include "app/commands/etcd_client.h"
 #include "app/commands/ledger_file.h"
 #include "app/commands/store_console.h"
+#include "protocol/positions/clock_epoch.h"
 
 namespace convoy::store {
 namespace {
@@ -36,6 +37,20 @@ Marks lacking_in(const Marks& held, Marks wanted) {
     return found != held.end() && found->second >= mark.second;
   });
   return wanted;
+}
+
+// A line that was added from the store has the store's time, which is a little later than the one
+// that `erase` wrote. As for Ledger::add_missing, it is the same erasure if the day is the same.
+Marks news_in(const Ledger& ledger, const Marks& noted) {
+  const auto by_erase = [](const Ledger::Line& line) { return line.store != 0; };
+  const Marks exact = marks_of(ledger.sign_outs(), ledger.erasures_under({}, by_erase));
+  Marks others = marks_of(ledger);
+  std::erase_if(others, [&](const auto& mark) {
+    const auto found = noted.find(mark.first);
+    return found != noted.end() && day_of_epoch(found->second) >= day_of_epoch(mark.second);
+  });
+  others.merge(lacking_in(noted, exact));
+  return others;
 }
 
 // etcd keeps each value that a key ever had, so a note is never rewritten, and has only new marks.
@@ -136,13 +151,14 @@ bool note_ledger(const Config& config, const std::filesystem::path& path, std::u
   if (config.cluster.etcd.empty()) return true;
   // First, or another command's erasure meanwhile would make the ledger look outdated.
   Notes notes(config);
-  const Marks held = marks_of(open_ledger(path));
+  const Ledger ledger = open_ledger(path);
+  const Marks held = marks_of(ledger);
   const auto noted = notes.find(store);
   if (replaces_lost || noted == notes.stores.end()) {
     notes.add(store, replaces_lost, held);
     return true;
   }
-  if (Marks news = lacking_in(noted->second, held); !news.empty())
+  if (Marks news = news_in(ledger, noted->second); !news.empty())
     notes.add(store, false, std::move(news));
   return lacking_in(held, noted->second).empty();
 }

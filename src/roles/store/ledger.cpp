@@ -126,11 +126,13 @@ bool Ledger::precedes(const Line& erasure, std::uint64_t store) const {
          erasure.number < first_lines_.at(store);
 }
 
-Erasures Ledger::erasures_under(const Naming& naming) const {
+Erasures Ledger::erasures_under(const Naming& naming, const Filter& counts) const {
   Erasures all;
   for (const auto& [theirs, erasures] : erasures_) {
     if (!are_alike(theirs, naming)) continue;
-    for (const auto& [hash, line] : erasures) all[hash] = std::max(all[hash], line.time);
+    for (const auto& [hash, line] : erasures) {
+      if (!counts || counts(line)) all[hash] = std::max(all[hash], line.time);
+    }
   }
   return all;
 }

@@ -60,7 +60,7 @@ class Ledger {
   // The time of each student's latest, by the name that the store gives them.
   const Fact& sign_outs() const { return sign_outs_; }
   std::size_t lines() const { return lines_; }
-  Erasures erasures_under(const Naming& naming) const;
+  Erasures erasures_under(const Naming& naming, const Filter& counts = nullptr) const;
   // How many it has, and the last one's date.
   std::string describe() const;
 
