@@ -114,6 +114,22 @@ class InAFolder(unittest.TestCase):
 
         wait_until("figures within 2% in every span", agrees)
 
+    def test_an_erased_student_leaves_no_mark_in_the_figures(self) -> None:
+        def file_viewings_of(*students: str) -> None:
+            self.replay([row for who in students for row in ((0, who, "play", 30), (4, who, "stop", ""))], 7).communicate()
+            # A last note that came after the erasure could count before it is dropped.
+            for who, frames in self.frames_shown().items():
+                if who in students:
+                    wait_until(f"all notes on {who}", partial(self.has_noted, who, frames))
+            wait_until("their filing", lambda: not any((self.folder / "cluster/library/viewings/new").glob("[0-9]*")))
+
+        file_viewings_of("ada", "bea", "cy", "di")
+        self.cluster.run("positions", "erase", "ada")
+        file_viewings_of("eve")
+        self.assertEqual(self.for_teacher()["watched", 6], 0)
+        file_viewings_of("flo")
+        self.assertGreater(self.for_teacher()["watched", 6], 0)
+
     def test_support_sees_who_had_no_frame_until_they_are_erased(self) -> None:
         watching = self.replay([(0, "ada", "play", 0)], 300)
         self.addCleanup(watching.kill)

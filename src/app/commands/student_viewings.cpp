@@ -116,9 +116,14 @@ Json find_viewings(const Config& config, const std::string& issuer, const Studen
 }
 
 void erase_viewings(const Config& config, const std::string& issuer, const StudentId& student) {
-  viewings::Question question;
-  for (const std::uint64_t name : names_of(config, issuer, student)) question.add_erase(name);
-  ask(config, question);
+  std::set<std::uint64_t> names = names_of(config, issuer, student);
+  names.insert(auth::name_of_student(student));  // Marks in the figures are made with no issuer.
+  // One at a time, as a studio reads all the figures for each.
+  for (const std::uint64_t name : names) {
+    viewings::Question question;
+    question.add_erase(name);
+    ask(config, question);
+  }
 }
 
 }  // namespace convoy
