@@ -7,6 +7,6 @@ It was a lead of an independent tester's (a model). Outside the package's own fo
 
 **Cause.** They were made with the usual mask, like lectures, which nodes of another user may have to read.
 
-**Fix.** Whoever writes such an object takes other users' rights from its kind's folder, also in a library that an earlier release began, and [so does a studio when it starts](upgrade-leaves-originals-readable.md). A draft is still readable while it is converted.
+**Fix.** Whoever writes such an object takes other users' rights from its kind's folder, also in a library that an earlier release began, and [so does a studio when it starts](upgrade-leaves-originals-readable.md). [Conversions' folders](converting-original-is-readable.md) are shut too.
 
 **Test.** `UploadsTest.OtherUsersCanReadNoOriginalAndNoSummary`.

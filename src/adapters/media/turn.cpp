@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "adapters/media/shut_folder.h"
+
 namespace convoy::media {
 namespace {
 
@@ -36,7 +38,8 @@ void outwait(const fs::path& other) {
 Turn::Turn(const Storage& storage, std::string_view bytes)
     : draft_(storage), own_(storage.local_folder() / "writers.turn" / draft_.path().filename()) {
   const fs::path staged = draft_.path() / "turn" / own_.filename();
-  fs::create_directories(staged);
+  fs::create_directory(staged.parent_path());
+  make_shut_folder(staged);  // The bytes may be an original's, or about people.
   File file(staged / "object", O_WRONLY | O_CREAT);
   file.append(bytes);
   file.sync();

@@ -2,6 +2,7 @@
 
 #include "adapters/ingest/machine_fault.h"
 #include "adapters/media/media_folder.h"
+#include "adapters/media/shut_folder.h"
 #include "adapters/sandbox/watched_run.h"
 #include "app/studio/disk_room.h"
 #include "app/studio/findings.h"
@@ -27,17 +28,21 @@ void require_small(const fs::path& file) {
 
 }  // namespace
 
+Workshop::Workshop(const media::Storage& storage, std::uint32_t memory_mib)
+    : draft_(storage), memory_mib_(memory_mib) {
+  media::make_shut_folder(folder_);
+}
+
 void Workshop::require_disk() const {
   std::error_code changing;
-  if (fs::space(folder_.path(), changing).available < kBytesLeftFree)
-    throw media::MachineFault(kNoRoom);
+  if (fs::space(folder_, changing).available < kBytesLeftFree) throw media::MachineFault(kNoRoom);
 }
 
 void Workshop::require_room() const {
   require_disk();
   std::error_code changing;
   std::ptrdiff_t files = 0;
-  for (fs::recursive_directory_iterator at(folder_.path(), changing); at != end(at);
+  for (fs::recursive_directory_iterator at(folder_, changing); at != end(at);
        at.increment(changing)) {
     if (++files > kMostFiles) throw Unconvertible("what it becomes has too many files");
   }
@@ -47,7 +52,7 @@ void Workshop::run(const std::vector<std::string>& task, Duration longest,
                    const std::stop_token& stop, const std::function<void(double)>& progress,
                    const std::function<void()>& check) {
   // This name stays with the running program through an upgrade.
-  std::vector<std::string> command{"/proc/self/exe", "confined", folder_.path(),
+  std::vector<std::string> command{"/proc/self/exe", "confined", folder_,
                                    std::to_string(memory_mib_)};
   command.insert(command.end(), task.begin(), task.end());
   // Convoy's own process runs one program at a time.
@@ -77,7 +82,7 @@ media::Lecture Workshop::make_lecture(const media::Storage::Draft& draft,
                                       const std::stop_token& stop,
                                       const std::function<void(double)>& progress) {
   run({"lecture"}, kLongestConversion, stop, progress, [this] { require_room(); });
-  const media::MediaFolder output(folder_.path() / kOutput);
+  const media::MediaFolder output(folder_ / kOutput);
   const fs::path files = output.path_of(media::kFirstIngestedLecture);
   require_small(files / "lecture.json");
   const media::Lecture made = output.describe(media::kFirstIngestedLecture);
@@ -108,8 +113,8 @@ void Workshop::mux_copies(const media::Lecture& lecture, const std::stop_token& 
 }
 
 std::string Workshop::small_output() const {
-  require_small(folder_.path() / kOutput);
-  return read_file(folder_.path() / kOutput);
+  require_small(folder_ / kOutput);
+  return read_file(folder_ / kOutput);
 }
 
 }  // namespace convoy::studio

@@ -18,10 +18,9 @@ class Workshop {
   static constexpr const char* kInput = "input";
   static constexpr const char* kOutput = "output";
 
-  Workshop(const media::Storage& storage, std::uint32_t memory_mib)
-      : folder_(storage), memory_mib_(memory_mib) {}
+  Workshop(const media::Storage& storage, std::uint32_t memory_mib);
 
-  std::filesystem::path input() const { return folder_.path() / kInput; }
+  std::filesystem::path input() const { return folder_ / kInput; }
   // Throws if the disk is nearly full.
   void require_disk() const;
   // The same, or if the folder has more files than any recording needs.
@@ -45,7 +44,9 @@ class Workshop {
            const std::function<void()>& check = {});
   std::string small_output() const;
 
-  media::Storage::Draft folder_;
+  media::Storage::Draft draft_;
+  // Shut to other users, who as writers may have to look into the draft itself.
+  std::filesystem::path folder_ = draft_.path() / "workshop";
   std::uint32_t memory_mib_;
   std::vector<std::string> warnings_;
 };

@@ -6,6 +6,7 @@
 #include "adapters/media/syncs.h"
 #include "app/studio/converter.h"
 #include "app/studio/uploads_fixture.h"
+#include "app/studio/workshop.h"
 
 namespace convoy::studio {
 namespace {
@@ -20,6 +21,19 @@ TEST_F(UploadsTest, OtherUsersCanReadNoOriginalAndNoSummary) {
   for (const char* name : {"uploads", "originals", "viewings"}) {
     EXPECT_EQ(fs::status(folder.local_folder() / name).permissions(), fs::perms{0750}) << name;
   }
+}
+
+TEST_F(UploadsTest, NorCanTheyWhileItIsWrittenOrConverted) {
+  const mode_t mask = ::umask(0022);
+  const Workshop workshop(folder, 1);
+  std::vector<fs::perms> modes{fs::status(workshop.input().parent_path()).permissions()};
+  const media::SyncWatch watch([&](const fs::path& path) {
+    if (path.filename() == "object") modes.push_back(fs::status(path.parent_path()).permissions());
+    return true;
+  });
+  begin(3);
+  ::umask(mask);
+  EXPECT_THAT(modes, ElementsAre(fs::perms{0750}, fs::perms{0750}));
 }
 
 TEST_F(UploadsTest, APartIsOnTheDiskBeforeItsRecordAndBothBeforeTheAnswer) {
