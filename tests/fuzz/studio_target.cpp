@@ -87,7 +87,7 @@ struct Routes {
   const Visits visits{*objects, "", [](const Grant&) { return std::nullopt; }};
   const ViewingArchive archive{*objects, 1};
   Shelves shelves{storage};
-  UploadRoutes upload_routes{config, uploads, shelves, [] {}};
+  UploadRoutes upload_routes{config, storage, uploads, shelves, [] {}};
   LectureRoutes lecture_routes{storage, archive, 0, [](LectureId, const Edition&) { return true; }};
   const CourseRoutes course_routes{storage, shelves, uploads, visits};
 };

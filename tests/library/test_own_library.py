@@ -201,6 +201,32 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
             self.await_status(self.student, lecture, 200)
         self.assertNotIn("is back", self.cluster.run("lectures", "restored").stderr)
 
+    def test_an_upload_that_a_restore_puts_back_does_not_open_its_hidden_lecture(self):
+        self.ingest()
+        self.restart(conversions=0)
+        upload = self.upload(self.video)
+        backup = self.back_up()
+        self.restart()
+        self.assertTrue(self.edit(self.outcome(upload)["lecture"], {"release": "never"}).json["confirmed"])
+        self.studio.kill()
+        self.studio.wait()
+        self.put_back(backup)
+        self.cluster.run("lectures", "restored")
+        self.restart()
+        again, later = self.outcome(upload), self.lecture()
+        self.await_status(self.teacher, again["lecture"], 200)
+        self.assertEqual([self.watch(self.student, each).status for each in (again["lecture"], later)], [403, 200])
+        self.assertIn("was restored", again["findings"][0]["detail"])
+
+    def test_an_upload_opens_though_later_lectures_are_hidden_or_deleted_meanwhile(self):
+        upload = self.create(len(self.video)).getheader("Location")
+        hidden, deleted = self.ingest(), self.ingest()
+        for lecture in hidden, deleted:
+            self.cluster.run("lectures", "edit", lecture, "--release", LATER)
+        self.cluster.run("lectures", "remove", deleted)
+        self.send(upload, 0, self.video)
+        self.await_status(self.student, self.outcome(upload)["lecture"], 200)
+
     def test_known_bug_an_id_is_used_again_where_no_node_answers_or_has_its_disk(self):
         """journal/bugs/K20-restore-while-down-reuses-id.md"""
         lost = self.lecture()

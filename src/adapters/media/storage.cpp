@@ -101,6 +101,22 @@ Editions Storage::ask_cluster() const {
   return known;
 }
 
+bool Storage::lost_a_closed_lecture_above(LectureId id) const {
+  const Editions known = ask_cluster();
+  std::set<LectureId> closed;
+  for (const auto& [each, number] : known.closings) {
+    if (each > id) closed.insert(each);
+  }
+  for (const auto& [each, edition] : known.lectures) {
+    if (each > id && edition.removed) closed.insert(each);
+  }
+  if (closed.empty()) return false;
+  // In this order, as a removal writes its note first.
+  for (const auto& [present, stamp] : stamps()) closed.erase(present);
+  for (const auto& [source, gone] : removed()) closed.erase(gone);
+  return !closed.empty();
+}
+
 bool Storage::is_behind(const Lecture& lecture, const Editions& known, EditionNumber generation) {
   if (lecture.precedes(known.closing_of(lecture.id))) return true;
   const auto newest = known.lectures.find(lecture.id);

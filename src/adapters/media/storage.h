@@ -156,6 +156,11 @@ class Storage {
   void heed(std::shared_ptr<ClusterKnowledge> cluster) { cluster_ = std::move(cluster); }
   // Throws unless this is the library of the cluster that it heeds, if any. Every Draft asks.
   void require_own() const;
+  // The highest id that the cluster knows to be given out. 0 if it heeds none.
+  LectureId clusters_last_lecture() const { return ask_cluster().last_lecture(); }
+  // Whether the cluster knows that a lecture above that id was closed or deleted, of which this
+  // library has no trace, as after a restore.
+  bool lost_a_closed_lecture_above(LectureId id) const;
 
   // A folder on this machine, for drafts and locks.
   const std::filesystem::path& local_folder() const { return local_folder_; }

@@ -29,14 +29,16 @@ void to_json(nlohmann::json& nlohmann_json_j, const Upload& nlohmann_json_t) {
   nlohmann_json_j["order"] = nlohmann_json_t.order;
   nlohmann_json_j["key"] = nlohmann_json_t.key;
   nlohmann_json_j["metadata"] = nlohmann_json_t.metadata;
+  nlohmann_json_j["last_lecture"] = nlohmann_json_t.last_lecture;
 }
 
-// Records up to 0.5.0 have no order, key or metadata.
+// Records up to 0.5.0 have no order, key, metadata or last lecture.
 void from_json(const nlohmann::json& nlohmann_json_j, Upload& nlohmann_json_t) {
   CONVOY_REQUIRED_FIELDS(NLOHMANN_JSON_FROM)
   nlohmann_json_t.order = nlohmann_json_j.value("order", 0.0);
   nlohmann_json_t.key = nlohmann_json_j.value("key", "");
   nlohmann_json_t.metadata = nlohmann_json_j.value("metadata", "");
+  nlohmann_json_t.last_lecture = nlohmann_json_j.value("last_lecture", LectureId{0});
 }
 
 namespace {

@@ -19,6 +19,8 @@ struct Upload {
   std::string title;
   std::int64_t release = 0;
   double order = 0;  // Of its lecture in the course. 0 leaves that to its id.
+  // The cluster's highest id when it began, if it has a release. Its lecture's is above that.
+  LectureId last_lecture = 0;
   std::uint64_t length = 0;
   std::int64_t created = 0;  // In seconds since 1970, as is `changed`.
   std::int64_t changed = 0;

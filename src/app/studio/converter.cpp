@@ -20,6 +20,9 @@ constexpr Duration kBeatEvery = 1s;
 constexpr Duration kAbandonedAfter = 15s;
 constexpr Duration kLongestPause = 5min;
 constexpr std::uint32_t kMostFailures = 3;
+constexpr const char* kHeldBack =
+    "it is hidden until you release it, as the library was restored and it may have been hidden "
+    "before that";
 
 }  // namespace
 
@@ -206,16 +209,20 @@ void Converter::convert(const Upload& upload, const std::stop_token& stop,
   const media::Storage::Draft draft(storage_);
   media::Lecture lecture =
       workshop.make_lecture(draft, stop, [&](double done) { progress = done; });
+  // A restore may have put back the upload of a lecture that was closed since.
+  const bool held_back = upload.release != media::kUnscheduled &&
+                         storage_.lost_a_closed_lecture_above(upload.last_lecture);
   const LectureId id = upload.lecture == 0 ? storage_.claim_id() : upload.lecture;
   const auto number = [&](Upload& own) {
     own.lecture = id;
     own.warnings = workshop.warnings();
+    if (held_back) own.warnings.emplace_back(kHeldBack);
   };
   if (!change_own(upload, number)) throw Unconvertible("it was discarded, or taken over");
   lecture.id = id;
   lecture.title = upload.title;
   lecture.courses = {upload.course};
-  lecture.release = upload.release;
+  lecture.release = held_back ? media::kUnscheduled : upload.release;
   lecture.owner = upload.course;
   lecture.own_listing(upload.course).course_title = upload.course_title;
   if (upload.order != 0) lecture.own_listing(upload.course).order = upload.order;

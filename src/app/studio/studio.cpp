@@ -43,7 +43,7 @@ Studio::Studio(const std::string& name, const Config& config, Cluster cluster)
       desk_(*storage_, *objects_, shelves_, config.studio.summary_days),
       converter_(name, config.studio, *storage_, uploads_, shelves_),
       copier_(*storage_, shelves_, config.studio.memory_mib),
-      upload_routes_(config, uploads_, shelves_, [this] { converter_.wake(); }),
+      upload_routes_(config, *storage_, uploads_, shelves_, [this] { converter_.wake(); }),
       lecture_routes_(*storage_, archive_, config.studio.memory_mib, cluster_.enforce),
       sweeper_(std::bind_front(&Studio::keep_sweeping, this)) {}
 

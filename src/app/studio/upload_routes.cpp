@@ -132,11 +132,13 @@ nlohmann::json describe(const Upload& upload) {
       {"findings", findings(stuck ? std::vector{upload.problem} : upload.warnings)}};
 }
 
-UploadRoutes::UploadRoutes(const Config& config, const uploads::Uploads& uploads, Shelves& shelves,
+UploadRoutes::UploadRoutes(const Config& config, const media::Storage& storage,
+                           const uploads::Uploads& uploads, Shelves& shelves,
                            std::function<void()> on_waiting)
     : settings_(config.studio),
       library_(config.library),
       prefix_(prefix_of(config)),
+      storage_(storage),
       uploads_(uploads),
       shelves_(shelves),
       on_waiting_(std::move(on_waiting)) {}
@@ -177,6 +179,7 @@ net::HttpResponse UploadRoutes::create(const Call& call) {
     throw Refusal(413, "too_large",
                   fmt::format("a recording may have {} MiB", settings_.largest_upload_mib));
   }
+  if (upload.release != media::kUnscheduled) upload.last_lecture = storage_.clusters_last_lecture();
   const std::scoped_lock lock(creating_);
   const std::vector<Upload> all = uploads_.list();
   // A request whose answer was lost comes again.

@@ -16,8 +16,8 @@ nlohmann::json describe(const uploads::Upload& upload);
 class UploadRoutes {
  public:
   // `on_waiting` is called when there is a new recording to convert.
-  UploadRoutes(const Config& config, const uploads::Uploads& uploads, Shelves& shelves,
-               std::function<void()> on_waiting);
+  UploadRoutes(const Config& config, const media::Storage& storage, const uploads::Uploads& uploads,
+               Shelves& shelves, std::function<void()> on_waiting);
 
   // For a path that begins with kUploadsPath. Throws Refusal.
   net::HttpResponse serve(const Call& call);
@@ -34,6 +34,7 @@ class UploadRoutes {
   const Config::Studio settings_;
   const Config::Library library_;
   const std::string prefix_;  // Under which a proxy has the cluster.
+  const media::Storage& storage_;
   const uploads::Uploads& uploads_;
   Shelves& shelves_;
   const std::function<void()> on_waiting_;
