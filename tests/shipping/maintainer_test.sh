@@ -23,6 +23,14 @@ check() {
   [[ $(stat -c %u:%a /etc/convoy/keys) == 101:700 ]]
   cmp /etc/convoy/convoy.toml packaging/convoy.toml
 
+  # No later installation replaces the config, though it was never edited.
+  cp /etc/convoy/convoy.toml /run/first.toml
+  echo '[nodes.newer]' >>/usr/share/convoy/convoy.toml
+  for earlier in 0.4.0 0.5.0 ""; do
+    sh packaging/postinst configure "$earlier"
+    cmp /etc/convoy/convoy.toml /run/first.toml
+  done
+
   # Each may be mounted from a machine that knows the user by another number.
   touch /var/backups/convoy/erasures.ledger
   for shared in /var/lib/convoy/library /var/backups/convoy /etc/convoy/keys; do

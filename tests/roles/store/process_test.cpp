@@ -7,7 +7,9 @@
 #include <fstream>
 #include <thread>
 
+#include "adapters/net/event_loop.h"
 #include "adapters/net/http.h"
+#include "adapters/rocksdb/rocks_disk.h"
 #include "base/core/file.h"
 #include "tools/local/local_cluster.h"
 #include "tools/local/scratch_folder.h"
@@ -139,6 +141,45 @@ TEST_F(StoreProcesses, AnErasureOutlastsAnOldDiskAndARestore) {
   EXPECT_THAT(positions({"restore", file}), HasSubstr("exit 0"));
   EXPECT_THAT(positions({"export", student}), HasSubstr("\"positions\": []"));
   EXPECT_THAT(positions({"erase", ""}), HasSubstr("1 to 256 bytes"));
+}
+
+// Expiry takes days that really pass, so her place is written and swept while the replicas are
+// down.
+TEST_F(StoreProcesses, AnErasureLeavesNoTraceOfAStudentWhosePlacesHadExpired) {
+  const std::string student = "Zq7-Xylophone-Wq9";
+  std::string entries;
+  store::append_entry(entries, store::encode_key({student, 7}),
+                      store::encode_value(PositionRecord{
+                          .places = {{5, 1, 1111}}, .revision = {1, 1}, .day = 100}));
+  for (const std::string& name : founders) kill(name);
+  for (const std::string& name : founders) {
+    net::EventLoop loop;
+    store::RocksDisk disk(data(name), loop);
+    disk.merge(entries, [&](Time, const auto&) {
+      disk.set_expiry({101, 101, 131});
+      disk.sweep(store::slot_for(student),
+                 [&](Time, bool) { disk.forget_changes(~0ULL, [&](Time, bool) { loop.stop(); }); });
+    });
+    loop.run();
+  }
+  const auto names_her = [&](const std::string& name) {
+    return std::ranges::any_of(fs::directory_iterator(data(name)), [](const auto& file) {
+      try {
+        return file.is_regular_file() && read_file(file).find("Xylophone") != std::string::npos;
+      } catch (const std::exception&) {
+        return true;  // A compaction is still at work.
+      }
+    });
+  };
+  cluster.start_all();
+  ASSERT_TRUE(std::ranges::all_of(founders, names_her));
+
+  EXPECT_THAT(positions({"erase", student}), HasSubstr("exit 0: erased 0 positions"));
+  for (int looks = 0; std::ranges::any_of(founders, names_her); ++looks) {
+    ASSERT_LT(looks, 600);
+    std::this_thread::sleep_for(100ms);
+  }
+  expect_nothing_lost();
 }
 
 TEST_F(StoreProcesses, AnErasureOutlivesTheStoreInALedgerThatNeedsNoSetUp) {
