@@ -110,4 +110,5 @@ A test of the bucket probably failed in that run too, as its step ended early. T
 So we guessed wrongly at HAProxy's threads. Waiting for processors gives the same signs, [as it has before](bugs/K29.md). On our machine the host took 0.2% of the time when a third of the cores were busy, and 4 to 7% when most were.
 In CI six suites of the studio were converting beside the real clusters. They now run afterwards, and the clusters have 18 cores for 14. No limit changed. A host that is busy for other reasons can still fail these tests.
 
-The sanitized run had also lost an exclusion when a test was renamed, and three of its tests took over 820 s of the 900 allowed. The exclusion is back, and that guard against hangs is now 1,800 s there.
+Three sanitized tests also took over 820 s of the 900 allowed, and passed. That guard against hangs is now 1,800 s there. One of them, the expected failure of a nearly full edge, now runs only in the release build, like its twin.
+We first took it for that twin renamed, which an independent tester (a model) noticed.

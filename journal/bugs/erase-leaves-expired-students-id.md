@@ -9,4 +9,4 @@ Found by an independent tester (a model). Her id stayed in each replica's files.
 
 **Fix.** Every erasure that is news to a disk has its slot rewritten.
 
-**Test.** `ErasureOnDisk.LeavesNoTraceOfAStudentWhosePlacesHadExpired`. The tester's script makes her place expire by a jump of the clocks, which [no longer does that](brief-clock-jump-deletes-untouched-places.md).
+**Test.** `ErasureOnDisk.LeavesNoTraceOfAStudentWhosePlacesHadExpired`, and with three real replicas and the command, `StoreProcesses.AnErasureLeavesNoTraceOfAStudentWhosePlacesHadExpired`. Both fail without the fix. The tester's script makes her place expire by a jump of the clocks, which [no longer does that](brief-clock-jump-deletes-untouched-places.md).

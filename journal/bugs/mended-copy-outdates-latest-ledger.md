@@ -10,3 +10,5 @@ An independent tester (a model) found it. With the true ledger back in place, ea
 **Fix.** A line that was added from the store is no news if an erasure of that student is noted for the same day. Those that `erase` wrote are still compared exactly.
 
 **Test.** `StoreCommands.TheLatestLedgerStaysCurrentAfterABackupHasMendedACopy`.
+
+The advice to move an outdated copy away now names the file itself, as the same tester had moved the package's link. That has no test.

@@ -9,4 +9,4 @@ An independent tester (a model) found it. The file of 0.5.0 lists nodes that a c
 
 **Fix.** The package copies it into `/etc/convoy` at the first installation, and deletes it at a purge. The released package of 0.5.0 stays as it is.
 
-**Test.** `tests/shipping/package_test.sh` has dpkg install the package over one with such a conffile. The tester's script was not run again: it needs a build of 0.4.0, and only imitates dpkg.
+**Test.** `tests/shipping/package_test.sh` has dpkg install the package over one with such a conffile. `maintainer_test.sh` runs the real `postinst` over an unedited config, and fails if that replaces it. The tester's script gives no result, as it reads the deleted list of conffiles.

@@ -8,9 +8,14 @@ export const PICKING = TICKET !== null;
 /** The platform takes one answer, and the page is then on its way there. */
 export let answered = false;
 
-/** The browser has asked whether to leave, so the answer may never have gone. */
+/** The browser may have asked whether to leave, so a new click can mean that the teacher stayed. */
 export function allowAnotherAnswer(): void {
-  answered = false;
+  const allow = ({ detail }: MouseEvent): void => {
+    if (detail > 1) return;
+    answered = false;
+    document.removeEventListener("click", allow, { capture: true });
+  };
+  document.addEventListener("click", allow, { capture: true });
 }
 
 /** Goes back to the platform with a link to a lecture, or with no id to them all, or with none. */

@@ -39,8 +39,7 @@ class TeachersPage implements Page {
         this.uploads.sending || this.editor.unsaved || (this.unfinished > 0 && !answered);
       if (!atStake || SIGNED_OUT.aborted) return;
       event.preventDefault();
-      // Only for presses after the question.
-      void this.turn.then(allowAnotherAnswer);
+      allowAnotherAnswer();
     };
     part("#picking").hidden = !PICKING;
     part("#pick-all").onclick = () => this.act(() => pick(client, { title: WORDS.lectures }));

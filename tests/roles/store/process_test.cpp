@@ -174,7 +174,8 @@ TEST_F(StoreProcesses, AnErasureLeavesNoTraceOfAStudentWhosePlacesHadExpired) {
   cluster.start_all();
   ASSERT_TRUE(std::ranges::all_of(founders, names_her));
 
-  EXPECT_THAT(positions({"erase", student}), HasSubstr("exit 0: erased 0 positions"));
+  ASSERT_THAT(positions({"erase", student, "--issuer", "none"}),
+              HasSubstr("exit 0: erased 0 positions"));
   for (int looks = 0; std::ranges::any_of(founders, names_her); ++looks) {
     ASSERT_LT(looks, 600);
     std::this_thread::sleep_for(100ms);

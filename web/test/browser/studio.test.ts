@@ -318,11 +318,19 @@ test("a teacher who chose to stay for an upload can pick again", IN_A_FRAME, asy
   await page.route("**/v1/uploads**", () => undefined);
   const file = { name: "next.mp4", mimeType: "video/mp4", buffer: Buffer.from("a recording") };
   await Promise.all([page.waitForRequest("**/v1/uploads**"), frame.setInputFiles("#file", file)]);
-  for (const answer of ["dismiss", "accept"] as const) {
+  let picks = 0;
+  page.on("request", (request) => void (request.url().endsWith("/lti/pick") && picks++));
+  const choose = async (answer: "dismiss" | "accept"): Promise<void> => {
     const asked = page.waitForEvent("dialog").then((dialog) => dialog[answer]());
     await frame.click("#lectures .pick", { noWaitAfter: true });
     await asked;
-  }
+  };
+  await choose("dismiss");
+  // The second half of a double click is no new choice, as some frames leave without asking.
+  for (const half of ["down", "up"] as const) await page.mouse[half]({ clickCount: 2 });
+  for (let looks = 0; looks < 2; looks++) await page.waitForRequest("**/studio/course?*");
+  assert.equal(picks, 1);
+  await choose("accept");
   await frame.getByText("JWT=").waitFor();
   await teacher.close();
 });
