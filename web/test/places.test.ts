@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test, type TestContext } from "node:test";
+import { Painter } from "../player/media/painter.js";
 import type { Session } from "../player/session.js";
 import { Page } from "./support/page.js";
 
@@ -478,6 +479,31 @@ test("an offer that finds no slot leaves a shared stream playing", async (t) => 
   session.takeOffer(3000);
   await play(page, session);
   await assertKeeps(page, session, [leftAgain]);
+});
+
+test("the screen then goes on with the next frame", async (t) => {
+  const page = returning(t);
+  const session = await page.watch(500);
+  const painted: number[] = [];
+  const source = { prepare() {}, close() {}, paint: () => true };
+  const painter = new Painter(source, (frame) => painted.push(frame));
+  const watch = async (duration: number): Promise<void> => {
+    for (let left = duration; left > 0; left -= 10) {
+      painter.refresh(session.viewing!);
+      await page.run(10);
+    }
+  };
+  await watch(500);
+  page.a.refusal = page.b.refusal = "no_slot";
+  session.takeOffer(3000);
+  session.play();
+  await watch(1000);
+  assert.equal(page.troubles.length, 1);
+  assert(session.position - painted.at(-1)! < 5);
+  assert.deepEqual(
+    painted,
+    painted.map((_, index) => painted[0]! + index),
+  );
 });
 
 test("the old stream's failure does not disturb an offer that is being taken", async (t) => {

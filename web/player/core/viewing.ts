@@ -358,6 +358,8 @@ export class Viewing implements FeedListener {
     this.feed = feed;
     feed.listener = this;
     this.mode = "playing";
+    // The display has followed another viewing meanwhile, and would begin the old run again.
+    this.place.cut = { frame: this.playhead.position };
     this.saver.press();
     this.saver.onLinkChanged(true);
     for (const frames of missed) this.onFrames(frames);
