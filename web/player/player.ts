@@ -7,6 +7,7 @@ import { Departures } from "./core/departures.js";
 import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
 import { FRAMES_PER_SECOND, isFinal, renditionOf, SPEEDS } from "./core/protocol.js";
+import type { Sitting } from "./core/saver.js";
 import type { Viewing } from "./core/viewing.js";
 import { openFrameChannel } from "./frame-channel.js";
 import { HlsLibrary } from "./media/hls-library.js";
@@ -111,6 +112,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private socketsBlocked = false;
   /** The player has left HLS by itself, and has not moved since. */
   private returning = false;
+  /** What the student did on HLS, until a viewing has taken that over or they press Play. */
+  private sitting?: Sitting;
 
   get token(): string {
     return this.getAttribute("token") ?? "";
@@ -176,6 +179,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   play(): Promise<void> {
     if (this.plain) return this.plain.play();
+    if (this.paused) this.sitting = undefined;
     const promise = this.playPromise.get();
     this.playAskedAt = performance.now();
     this.startPlaying();
@@ -190,7 +194,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const sound = this.presentation?.sound;
     sound?.wake();
     const play = (): void => {
-      session.play(this.playAskedAt);
+      if (!this.takeOverSitting(session)) session.play(this.playAskedAt);
       this.playPromise.resolve();
     };
     if (!sound?.mayBeBlocked) return play();
@@ -203,6 +207,16 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       this.playPromise.reject("NotAllowedError", WORDS.blocked);
       this.controls.notice.show(WORDS.blocked, { until: "playing" });
     });
+  }
+
+  private takeOverSitting(session: Session): boolean {
+    const { sitting } = this;
+    this.sitting = undefined;
+    if (!sitting) return false;
+    // HLS has raised that event.
+    if (sitting.paused && session.position >= session.lecture.frames) this.announced = "ended";
+    session.takeOver(sitting, this.playAskedAt);
+    return true;
   }
 
   pause(): void {
@@ -327,7 +341,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private closeSession(): void {
     this.session?.close();
     this.presentation?.close();
-    this.session = this.presentation = this.release = undefined;
+    this.session = this.presentation = this.release = this.sitting = undefined;
     this.loadRefused = this.hasMoved = this.returning = false;
     this.announced = "pause";
     this.device.follow(undefined);
@@ -450,6 +464,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     if (speed !== session.speed) void session.setSpeed(speed);
     if (!this.returning) this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
     if (this.playWhenReady) this.startPlaying();
+    else if (this.sitting?.paused) this.takeOverSitting(session);
     // After any play that the page makes as soon as the lecture is ready.
     setTimeout(() => {
       session.tick();
@@ -457,7 +472,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     });
   }
 
-  private fallToPlain({ lecture, knownPlace }: Session): void {
+  private fallToPlain({ lecture, knownPlace, viewing }: Session): void {
     const { notice, preferences } = this.controls;
     const { muted, volume } = preferences;
     const video = Object.assign(this.controls.part<HTMLVideoElement>("plain"), { muted, volume });
@@ -466,6 +481,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.plain = new PlainPlayer(video, this.api!, lecture, {
       frame: knownPlace,
       playing: !this.paused,
+      pressed: viewing?.saver.lastPress,
       captions: preferences.captions ? captionLanguage(lecture, preferences.language) : undefined,
       library: hlsLibrary,
       signal: this.lifetime!.signal,
@@ -518,8 +534,10 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       admitted = await isAdmitted(api!, play);
     }
     if (plain !== this.plain) return;
+    const { sitting } = plain!;
     this.reloadInPlace(!this.paused);
     this.returning = true;
+    this.sitting = sitting;
   }
 
   /** Somebody else may have taken the room that the probe found. */

@@ -16,7 +16,7 @@ import { type Offer, OtherPlaces } from "./core/other-places.js";
 import { RateLimit } from "./core/pacing.js";
 import type { Frames, KeptPlace, PlayerMessage, RefusalReason } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
-import type { Device } from "./core/saver.js";
+import type { Device, Sitting } from "./core/saver.js";
 import { type Still, Stills } from "./core/stills.js";
 import { HEDGE_MS } from "./core/timing.js";
 import { type Trouble, Viewing } from "./core/viewing.js";
@@ -271,6 +271,12 @@ export class Session implements Environment {
     else this.act((viewing) => viewing.resume());
   }
 
+  /** In place of a first play, which nobody has pressed. */
+  takeOver(sitting: Sitting, askedAt: number): void {
+    this.options.sockets.onUsed(this);
+    this.beginViewing(askedAt, sitting);
+  }
+
   pause(): void {
     this.act((viewing) => viewing.pause());
   }
@@ -329,7 +335,7 @@ export class Session implements Environment {
     this.stills.clear();
   }
 
-  private beginViewing(actedAt: number): void {
+  private beginViewing(actedAt: number, sitting?: Sitting): void {
     const { lecture, position, options, bequest } = this;
     // This one may be refused before it has a position, and the next must then start here too.
     if (this.viewing?.id) this.startAt(position);
@@ -349,6 +355,7 @@ export class Session implements Environment {
       first: firstFrame(lecture),
       mayStayConnected: () => options.sockets.mayStayConnected(this, this.frugal),
       actedAt,
+      sitting,
       speed,
       limits,
       feed: bequest?.feed,

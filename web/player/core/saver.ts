@@ -23,9 +23,16 @@ export interface SaverOptions {
 }
 
 /** By both clocks, as the steady one may stand still while the device sleeps. */
-interface Moment {
+export interface Moment {
   at: number;
   wallTime: number;
+}
+
+/** What the student did in another player, from which a viewing takes over with no press. */
+export interface Sitting {
+  pressed: Moment;
+  /** Present if it rests at a place that is still to be saved. */
+  paused?: Moment;
 }
 
 /** Keeps the latest position until the store has acknowledged it. */
@@ -41,6 +48,7 @@ export class Saver {
   lacksQuorum = false;
   /** The edge waits for a save that names this frame. */
   interrupted?: number;
+  lastPress?: Moment;
   private readonly backoff: Backoff;
   private readonly limit = new RateLimit(20, SAVE_GAP_MS);
   private acknowledgedSequence = 0;
@@ -101,8 +109,14 @@ export class Saver {
   press(): void {
     this.superseded = this.erased = this.resting = false;
     this.pressedAfter = this.options.device.lastSequence;
-    this.pressedAt = this.moment;
+    this.pressedAt = this.lastPress = this.moment;
     this.paused = undefined;
+  }
+
+  /** An erasure, or another device's place, may have come since. */
+  takeOver({ pressed, paused }: Sitting): void {
+    this.pressedAt = this.lastPress = pressed;
+    this.paused = paused;
   }
 
   /** The viewing has not played since that place was acknowledged. Another may have replaced it. */

@@ -19,7 +19,7 @@ import {
 } from "./protocol.js";
 import type { Refusal } from "./requester.js";
 import type { Routes } from "./routes.js";
-import { type Device, Saver, type SaverOptions } from "./saver.js";
+import { type Device, Saver, type SaverOptions, type Sitting } from "./saver.js";
 import { ScreenLog } from "./screen-log.js";
 import { Supply } from "./supply.js";
 import {
@@ -67,6 +67,7 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   isBehind?: (from?: number) => boolean;
   /** When the student asked to play, if that was before now. */
   actedAt?: number;
+  sitting?: Sitting;
   speed: number;
   limits: BufferLimits;
   /** That of the viewing which the student has just left, and so their place in the cluster. */
@@ -137,6 +138,11 @@ export class Viewing implements FeedListener {
     this.saver = new Saver(environment, { ...options, playing: () => !this.paused });
     this.saver.press();
     this.place = new Place(this.saver, this.supply, routes.path);
+    if (options.sitting) this.saver.takeOver(options.sitting);
+    if (options.sitting?.paused) {
+      this.mode = "paused";
+      this.place.shownAny = true;
+    }
     this.ladder =
       options.ladder ?? new Ladder(lecture.renditions ?? [], lecture.key_interval, routes.path);
     this.playhead = this.place.playhead;

@@ -3,6 +3,7 @@ import { type Api, delay, firstFrame, HttpError, type Lecture, resumedAt } from 
 import { linkToCopy } from "../copies.js";
 import { Backoff } from "../core/pacing.js";
 import { FRAMES_PER_SECOND, NORMAL_SPEED } from "../core/protocol.js";
+import type { Moment, Sitting } from "../core/saver.js";
 import { TOKEN_CHECK_MS } from "../session.js";
 import { messageForFinalError } from "../ui/messages.js";
 import { WORDS } from "../words/words.js";
@@ -18,6 +19,8 @@ export interface PlainOptions {
   /** Absent until the store has said where the student left off. */
   frame?: number;
   playing: boolean;
+  /** The student's last press of Play, if the usual player knows of one. */
+  pressed?: Moment;
   /** The language of the captions that show, if any do. */
   captions?: string;
   library: HlsLibrary;
@@ -31,11 +34,19 @@ export interface PlainOptions {
   onReplaced: () => void;
 }
 
+function now(): Moment {
+  return { at: performance.now(), wallTime: Date.now() };
+}
+
 /** Plays HLS in the browser's own player, where Convoy's cannot run. It saves no place. */
 export class PlainPlayer {
   private hls?: Hls;
   /** The video cannot be asked or told anything meanwhile, so `options` has its state. */
   private loading = true;
+  /** The video is being told to play on after a load, which is no press. */
+  private goingOn = false;
+  private pausedAt = now();
+  private beganAt?: number;
 
   constructor(
     private readonly video: HTMLVideoElement,
@@ -44,6 +55,9 @@ export class PlainPlayer {
     private readonly options: PlainOptions,
   ) {
     const { signal } = options;
+    this.beganAt = options.frame;
+    video.addEventListener("play", () => this.goingOn || (options.pressed = now()), { signal });
+    video.addEventListener("pause", () => (this.pausedAt = now()), { signal });
     for (const type of ["play", "pause", "ended", "playing"])
       video.addEventListener(type, () => options.onEvent(type), { signal });
     video.addEventListener("loadedmetadata", () => this.onLoaded(), { signal });
@@ -70,6 +84,11 @@ export class PlainPlayer {
     return this.options.frame === undefined ? undefined : this.position;
   }
 
+  get sitting(): Sitting {
+    const unsaved = this.paused && this.ownPlace !== this.beganAt;
+    return { pressed: this.options.pressed ?? now(), paused: unsaved ? this.pausedAt : undefined };
+  }
+
   get captions(): string | undefined {
     if (this.loading) return this.options.captions;
     return Array.from(this.video.textTracks).find(({ mode }) => mode === "showing")?.language;
@@ -81,11 +100,13 @@ export class PlainPlayer {
   }
 
   async play(): Promise<void> {
+    if (this.paused) this.options.pressed = now();
     this.options.playing = true;
     if (!this.loading) await this.video.play();
   }
 
   pause(): void {
+    if (!this.paused) this.pausedAt = now();
     this.options.playing = false;
     this.video.pause();
   }
@@ -99,8 +120,11 @@ export class PlainPlayer {
     this.video.currentTime = this.wantedTime;
     for (const track of Array.from(this.video.textTracks))
       if (track.language === this.options.captions) track.mode = "showing";
+    if (!this.options.playing) return;
+    this.goingOn = true;
+    const done = (): void => void (this.goingOn = false);
     // If the browser wants a click, it shows its own button.
-    if (this.options.playing) this.play().catch(() => undefined);
+    this.video.play().then(done, done);
   }
 
   /** After each failure it goes on with a new link, as the last may have expired or lost its edge. */
@@ -139,7 +163,7 @@ export class PlainPlayer {
     const { api, lecture, options } = this;
     const { places } = await api.start(lecture.id, NORMAL_SPEED);
     options.signal.throwIfAborted();
-    if (places) options.frame ??= resumedAt(lecture, places[0]?.frame);
+    if (places) options.frame ??= this.beganAt = resumedAt(lecture, places[0]?.frame);
   }
 
   private async playUntilFailure(link: string): Promise<void> {

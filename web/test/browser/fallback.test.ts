@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
-import { SAVE_INTERVAL_MS } from "../../player/core/timing.js";
 import { Cluster } from "./cluster.js";
 import { allowDownloads } from "./study.js";
 import { launchChromium, until, Viewer } from "./viewer.js";
@@ -244,17 +243,58 @@ test("it needs nothing more from the player's own edge after a WebSocket has fai
   await until(page, "player.plain && player.currentTime > 1");
 });
 
-test("KnownBug: a place that was reached on HLS is not saved at a return in a pause", async (t) => {
-  const { page } = await aboutToReturn(t, "pia", []);
-  await page.evaluate("player.pause(); player.currentTime = 40");
-  await until(page, "player.session");
-  await page.waitForTimeout(SAVE_INTERVAL_MS);
-  const places = await page.evaluate(
-    `player.api.start(${lecture}, 100).then((start) => start.places)`,
+async function storedFrames({ page }: Viewer): Promise<number[]> {
+  return page.evaluate(
+    `player.api.start(${lecture}, 100).then(({ places }) => places.map(({ frame }) => frame))`,
   );
-  assert.notDeepEqual(
-    (places as { frame: number }[] | undefined)?.map(({ frame }) => frame),
-    [1000],
-  );
-  assert.equal(await page.evaluate("player.currentTime"), 40);
+}
+
+/** HLS plays, and goes on until the page sets `allowed`. */
+async function playingOnHls(t: TestContext, student: string): Promise<Viewer> {
+  const viewer = await open(t, student, NO_SOCKETS);
+  await viewer.page.locator("#start").click();
+  await until(viewer.page, "player.plain && player.currentTime > 0.2");
+  return viewer;
+}
+
+test("a place that was reached on HLS is saved at a return in a pause", async (t) => {
+  const viewer = await playingOnHls(t, "pia");
+  const { page } = viewer;
+  await page.evaluate("player.pause(); player.currentTime = 40; window.allowed = true");
+  await until(page, "player.diagnostics?.saved === 40");
+  assert.deepEqual(await storedFrames(viewer), [1000]);
+  assert(await page.evaluate("player.paused"));
+  await page.evaluate("player.play()");
+  await viewer.watch(1);
+  assert((await viewer.pauseAndSave()) > 40);
+  assert.equal((await storedFrames(viewer)).length, 1);
+});
+
+test("that place stays behind one that another device has saved since the pause", async (t) => {
+  const viewer = await playingOnHls(t, "quin");
+  await viewer.page.evaluate("player.pause(); player.currentTime = 40");
+  const laptop = await open(t, "quin", "", 'start="20"');
+  await laptop.play();
+  const saved = await laptop.pauseAndSave();
+  await viewer.page.evaluate("window.allowed = true");
+  await until(viewer.page, "player.diagnostics?.saved === 40");
+  assert.deepEqual(await storedFrames(viewer), [Math.round(saved * 25), 1000]);
+});
+
+test("a return is no press, and so does not undo an erasure", async (t) => {
+  const viewer = await playingOnHls(t, "rui");
+  const { page } = viewer;
+  await cluster.convoy("positions", "erase", "rui");
+  await page.evaluate("player.currentTime = 0; window.allowed = true");
+  await until(page, "player.session?.viewing?.saver.erased || player.diagnostics?.saved");
+  assert.deepEqual(await storedFrames(viewer), []);
+});
+
+test("but a press in the browser's controls since the erasure counts", async (t) => {
+  const { page } = await playingOnHls(t, "sol");
+  await page.evaluate("player.pause()");
+  await cluster.convoy("positions", "erase", "sol");
+  await page.locator("#plain").evaluate((video: HTMLVideoElement) => video.play());
+  await page.evaluate("window.allowed = true");
+  await until(page, "player.diagnostics?.saved");
 });
