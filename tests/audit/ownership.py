@@ -149,7 +149,9 @@ def race(stage: Stage, edges: list[str], number: int, until: float) -> str:
             time.sleep(chance.choice([0, 0.001, 0.005]))
             playing.press(position := chance.randrange(1, 40000))
             for other in others:
-                other.answer()
+                # A ticket acknowledges nothing, so a device that has paused meanwhile saves again.
+                if other.answer()["type"] == "ticket":
+                    other.go_on(other.position)
             found = read_places(cluster, student, chance.choice(edges))
             require(found[:1] == [position], f"turn {turns}: {position} was displaced by {found}")
             last = sorted(device.position for device in devices)
