@@ -12,7 +12,7 @@
 
 **Left.** Nodes still go by the number, so the lecture is open between the restore and the command. The rule was kept out of them: an edit by 0.4.0 drops the closing,
 and nodes would then refuse a sound lecture. An edit that is itself a closing takes the place of the cluster's last one as soon as a node reads it, and the lecture stays open.
-So does one whose closing is of a generation before the library's, as when that lecture alone is put back. Making `--media` ask the cluster would not reach an edit on another machine, and would refuse edits of a trial copy.
+So does one whose closing is of a generation before the library's, as when that lecture alone is put back, or [before the cluster's, after many edits](lost-generation-hides-open-lecture.md). Making `--media` ask the cluster would not reach an edit on another machine, and would refuse edits of a trial copy.
 
 **Test.** `test_an_edit_of_a_backup_opens_nothing_that_was_hidden_since` and `test_edits_in_a_later_generation_do_not_pass_for_those_of_a_backup` in `tests/library/test_own_library.py`.
 `test_known_bug_a_closing_in_a_backup_opens_what_was_hidden_since` shows what is left.

@@ -174,6 +174,8 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
             for title in range(17):  # More than a description shows.
                 self.assertEqual(self.edit(lecture, {"title": str(title)}).status, 200)
             self.assertNotIn(f"Lecture {lecture},", self.cluster.run("lectures", "restored").stderr)
+        (self.cluster.folder / "library/generation").unlink(missing_ok=True)  # A bucket has no such file.
+        self.assertNotIn(f"Lecture {lecture},", self.cluster.run("lectures", "restored").stderr)
         self.await_status(self.student, lecture, 200)
 
     def test_known_bug_a_closing_in_a_backup_opens_what_was_hidden_since(self):

@@ -101,9 +101,13 @@ class ClosingKeeper {
   // been through one carry it, until their library's next generation.
   bool lacks_closing(const Lecture& lecture) const {
     const EditionNumber closing = known_.closing_of(lecture.id);
-    return lecture.precedes(closing) ||
-           (lecture.edition.number != 0 && closing >= backups_generation_ &&
-            lecture.edition.closed < closing && !lecture.edits_since(closing));
+    if (lecture.precedes(closing)) return true;
+    if (lecture.edition.number == 0 || lecture.edition.closed >= closing ||
+        lecture.edits_since(closing) || closing < backups_generation_) {
+      return false;
+    }
+    // The library may have had the cluster's generation, and lost it. Then only `edits` can tell.
+    return closing >= known_.generation || lecture.edits.size() < kEditsKept;
   }
 
   // False if it has to read again, as what it read may be from before the restore.
