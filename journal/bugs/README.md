@@ -7,15 +7,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [back-signs-out](back-signs-out.md) | Back signed a student out where the browser denies storage | fixed where [a cookie](../one-time-links.md) can be kept | Where storage and cookies are denied, Back signs the student out. |
 | [blackout-of-500-ms](blackout-of-500-ms.md) | A blackout of 500 ms between nodes interrupts viewers | open | time |
 | [browser-tests-fail-in-firefox](browser-tests-fail-in-firefox.md) | Browser tests failed with `TEST_BROWSER=firefox` | no fault of the product was found | none |
-| [bucket-conversion-timed-out](bucket-conversion-timed-out.md) | Two tests of the studio gave up waiting for a conversion | open | none |
 | [busy-edge-breaks-fraction](busy-edge-breaks-fraction.md) | A nearly full edge steers less, and the streams pass the bound | fixed for a full link, and open for a full core | streams, and on that core some refusals |
 | [capacity-that-vanishes](capacity-that-vanishes.md) | Links and processors that hold less than they seemed to | open | none |
 | [changes-never-pass-failing-studio](changes-never-pass-failing-studio.md) | nginx did not pass over a studio that answered 503 to a POST | partly fixed | the proxy's settings must be written again. A creation without a `key` that is sent again may leave an empty upload |
 | [closed-pause-goes-second](closed-pause-goes-second.md) | A pause in a stall of the store stayed behind an older place if the student then left | partly fixed | none |
-| [day-old-press-undoes-erasure](day-old-press-undoes-erasure.md) | A press that was over a day old saved after an erasure | open | none |
-| [deleted-lecture-returns-unnamed](deleted-lecture-returns-unnamed.md) | A deleted lecture comes back unnamed after an earlier `lectures restored` | open | none |
 | [drain-stacks-key-frames](drain-stacks-key-frames.md) | Draining an edge under a class on slides breaks the rate for good | fixed, but for the window that holds the move | A stream that is moved merges with no other for 10 s |
-| [edited-backup-opens-hidden](edited-backup-opens-hidden.md) | An edit of a backup opens a lecture that was hidden since | open | none |
+| [edited-backup-opens-hidden](edited-backup-opens-hidden.md) | An edit of a backup opened a lecture that was hidden since | partly fixed | none |
 | [frames-new-tab-is-signed-out](frames-new-tab-is-signed-out.md) | A tab that is opened from another site's frame is not signed in | open | none |
 | [halved-link-strands-viewers](halved-link-strands-viewers.md) | A lone edge's halved link stays full, and a few who are shed never hear it | fixed in simulation, and kept in the few real runs that were made. See [the fix](#the-fix). Those who stay [still lose the rate](K17.md) at first | A node also refuses newcomers while a full queue drops its packets. After a collapse to a seventh, an edge may shed twice and keep a fifth of those who would fit |
 | [heirs-change-often](heirs-change-often.md) | Standbys move more often than a first test allowed | open | none |
@@ -29,14 +26,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K16](K16.md) | K16: a link whose rate nobody stated fills, and playing viewers lose the rate | open | In a steep rush, one edge's narrow way refuses newcomers for a few seconds |
 | [K17](K17.md) | K17: a link or a core that halves costs everyone on it the rate | open | none |
 | [K19](K19.md) | K19: refusals are late when newcomers come faster than an edge shakes hands | open | none |
-| [K20](K20.md) | Starts miss 500 ms near a failure | partly fixed | none |
+| [K20](K20.md) | Starts miss 500 ms near a failure | fixed, but for [K20-web-player](K20-web-player.md) | none |
 | [K20-restore-while-down-reuses-id](K20-restore-while-down-reuses-id.md) | A restore with the cluster down reused an id | partly fixed | `lectures restored` needs a running node |
 | [K20-web-player](K20-web-player.md) | The web player's starts near a frozen edge | partly fixed | Behind a proxy, an action's first handshake is cancelled after 235 ms if a rival waits, where it had 300 to 320 ms. A page downloads one poster though it has it in the cache. |
 | [K21-killed-edge-loses-figures](K21-killed-edge-loses-figures.md) | A killed edge loses its notes on viewings | open | none |
-| [K22](K22.md) | About one fresh seed in 2,000 fails | partly fixed | none |
+| [K22](K22.md) | About one fresh seed in 2,000 fails | a tally. Each seed has its own file and state | none |
 | [K23](K23.md) | A window holds too many frames after a queue vanishes, or after a burst | partly fixed | A fast stream keeps its viewers' longest round trip as a margin: +4.3% at 32 ms and +3.6% at 100 ms, where it ran at +4.5%. So distant viewers merge more slowly. An edge reads each playing viewer's socket state once a second |
 | [K24](K24.md) | K24: multicast broke the rate with 20,000 viewers | open | none |
-| [K25](K25.md) | K25: no release night has passed at full size | open | none |
+| [K25](K25.md) | K25: no release night has passed on separate machines | open, and carried on in [stolen-time-breaks-promises](stolen-time-breaks-promises.md) | none |
 | [K25-spent-link-served-without-quorum](K25-spent-link-served-without-quorum.md) | Without a quorum, an edge played on for a spent link | partly fixed | in an outage, a read every 5 s for each connected bare token |
 | [K26](K26.md) | K26: the rate breaks past one delay of 250 ms in 10 s | open | none |
 | [K26-spent-link-opens-after-restore](K26-spent-link-opens-after-restore.md) | A link that was used after the backup opens again | fixed where the edge's data folder outlives the store | an edge with unexpired used links reads up to eight records a second, and keeps up to 3.2 MB on its disk |
@@ -54,15 +51,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [K36-connections-outlive-tokens](K36-connections-outlive-tokens.md) | A connection outlived its token for ever | fixed. The other caveats of the security page are judged below | a connection is closed about a day after its token expired, also in mid-lecture |
 | [K39-cluster-stays-collapsed](K39-cluster-stays-collapsed.md) | Edges whose processors are full stay collapsed | open, and much milder in simulation. The run that showed it was not repeated | A node that collapses keeps about a third of its work. Its room returns within 2 minutes, or 15 if it collapses again |
 | [K4-edge-takes-retired-machines-store](K4-edge-takes-retired-machines-store.md) | A restarted edge saved into a store that retired machines had founded | partly fixed | a shard's members keep dialling the addresses that they replaced, ten times a second. Another store cannot be founded at such an address while they reach it |
+| [K41-thousand-nodes-start-at-once](K41-thousand-nodes-start-at-once.md) | 1,000 nodes that start at once on four cores form no cluster | open | none |
 | [K44-restart-beside-dead-replica-stops-saving](K44-restart-beside-dead-replica-stops-saving.md) | With one of three replicas dead, an orderly restart of another stopped the shard | fixed for an orderly stop. [A crash has no fix](K9.md) | one of three stops voting at SIGTERM, 1.5 s before it exits |
 | [K45-edge-waits-for-bucket](K45-edge-waits-for-bucket.md) | An edge that starts without its bucket plays nothing | open | none |
 | [K46-foreign-library-closes-lectures](K46-foreign-library-closes-lectures.md) | An edge with another library closed lectures on the other edges | partly fixed | new fields between nodes. Putting another library in place needs `lectures restored` |
 | [K50-unused-link-waits-in-a-cut](K50-unused-link-waits-in-a-cut.md) | An unused link waits at an edge that is cut off | open, by design | none |
+| [K57-herd-on-slides](K57-herd-on-slides.md) | A herd on slides takes more streams than simulated, and some start late | open | none |
 | [K60-one-costly-second-closes-young-node](K60-one-costly-second-closes-young-node.md) | One costly second closes a young node | fixed, but for the first three seconds | A node's room grows sooner when its work becomes much cheaper |
 | [K68-upgrade-stops-saving](K68-upgrade-stops-saving.md) | The upgrade from 0.4.0 stops saving | open | none |
 | [K78-crowd-leaves-at-once](K78-crowd-leaves-at-once.md) | A crowd that left at once cost those who stayed the rate | open | none |
-| [K8-own-outage-sends-back](K8-own-outage-sends-back.md) | With no quorum, a student's own outage sent them back | partly fixed | optional fields in `play`, `unsaved` and the answers of witnesses |
+| [K8-own-outage-sends-back](K8-own-outage-sends-back.md) | With no quorum, a student's own outage sent them back | partly fixed | optional fields in `play`, `unsaved` and the answers of witnesses. With no quorum, a stalled screen waits one handshake more after its own connection was reset, and 0.7 s at most |
 | [K80-start-behind-frozen-edges](K80-start-behind-frozen-edges.md) | A start is late while the first six edges of its route are frozen | open | none |
+| [K86-larger-of-two-zones-freezes](K86-larger-of-two-zones-freezes.md) | Of two zones, the one with most replicas freezes, and its viewers go back late | open | none |
 | [K9](K9.md) | With one replica dead, a second that restarts never serves | mended by [five replicas](../five-replicas.md). It stays a limit of three | availability |
 | [K90-seed-1414372](K90-seed-1414372.md) | Seed 1414372: "5 s of play without a save" | not a bug of the product | none |
 | [K95-late-freezes-on-weak-links](K95-late-freezes-on-weak-links.md) | On a slow link the picture froze about 11 s after a start or seek | partly fixed | on the model links of 0.8 to 1.5 Mbit/s, the first step up comes 1 to 4 s later |
@@ -74,20 +74,20 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [mixed-renditions-pass-the-bound](mixed-renditions-pass-the-bound.md) | An audience in three renditions passes the tightest bound on streams | open | none |
 | [mp4-track-tags-shown](mp4-track-tags-shown.md) | `<i>` in an MP4 subtitle track is shown as text | no bug | none |
 | [old-player-speed-stalls](old-player-speed-stalls.md) | A player that sped up from its buffer without a yes stood still for good | fixed in today's players. Open for those of 3915fcf | A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill |
+| [open-vote-stops-orderly-restart](open-vote-stops-orderly-restart.md) | With one of three replicas dead, an interrupted `replace` and an orderly restart stopped the shard | fixed, if both replicas had voted | none |
 | [own-key-stops-upgrade](own-key-stops-upgrade.md) | A key of the operator's own that looks cut short stops an upgraded node | partly fixed | an upgrade step |
 | [pass-serves-another-viewing](pass-serves-another-viewing.md) | A pass is good for any viewing of that student and lecture | fixed on one edge. [Across edges](K31-one-pass-takes-reserve-on-each-edge.md) it was mended later | A player that dials the same edge again, and does not number its requests upward, is a newcomer there until its old connection has gone |
+| [pause-after-erasure-is-dropped](pause-after-erasure-is-dropped.md) | In a tab that was open at an erasure, a later sitting was dropped if it ended during a stall of the store | fixed, for players that send `stamp` | one more round trip for such a pause |
 | [paused-in-outage-loses-place](paused-in-outage-loses-place.md) | A pause before a viewing's first acknowledgement was not saved | fixed. Since [kept places](../kept-places.md), a pause that cannot be ordered is kept behind the stored place, and `replaces` is gone | the protocol gains two optional fields, `version` and `replaces`. An earlier edge or player ignores them, and behaves as before |
-| [paused-return-from-hls-saves-nothing](paused-return-from-hls-saves-nothing.md) | Back from HLS in a pause, the player shows a place that it has not saved | open | none |
 | [players-differ](players-differ.md) | Two differences between the players, and what nobody had tried in a browser | no bug | none |
 | [proxy-restart-waits-for-handshakes](proxy-restart-waits-for-handshakes.md) | After a proxy's restart, viewers wait for their handshakes | open | time. The last of 1,200 viewers played 5.6 s after HAProxy was back |
+| [restore-drops-notes-of-replaced-places](restore-drops-notes-of-replaced-places.md) | `restore` and `add-shard` dropped the notes of replaced places | fixed, unless a restore gives students other ids | a restore also writes the notes of the last 30 days |
 | [restored-old-save-supersedes-lone-device](restored-old-save-supersedes-lone-device.md) | After a restore, the only playing device was told `superseded` | fixed by [kept places](../kept-places.md) | an old disk again outranks every restored save of an earlier release |
 | [retried-pause-revives-place](retried-pause-revives-place.md) | After an outage of the store, a paused tab's retry brought back a replaced place | fixed, but for 0.5.0's pages and edges, and retries after 30 days | one more write for a save that replaces or pushes out a place, and an entry of 45 bytes for 30 days, also in backups. One more read for a pause whose viewing has no place |
 | [rush-refused-just-freed-slots](rush-refused-just-freed-slots.md) | A rush is refused slots that merges have just freed | open | a few refusals, with up to 2% of the slots free beyond the reserve |
-| [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | open | none |
+| [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | not reproduced | none |
 | [seed-1402572](seed-1402572.md) | Viewers go back while three returned replicas wait for a fourth | fixed, in the checker | Saving stopped for 14 s, 9 s of them with four of five replicas running. Twelve viewers went back |
-| [seed-2348](seed-2348.md) | A resume after a refused seek is judged against the old place | open | none |
 | [seed-4401491](seed-4401491.md) | A start is late when a stream server and then its edge go deaf | not reproduced | One first frame after 683 ms |
-| [seed-6300](seed-6300.md) | On a full server of ten slots, a booked viewer was let go and stalled | open | none |
 | [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | partly fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [severed-or-alone](severed-or-alone.md) | A zone cannot tell a cut from the other zones' death | open | time, one refusal, or play that is unsaved until the cut ends |
@@ -97,7 +97,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [still-delays-play](still-delays-play.md) | Play soon after a paused seek or a scrub waits behind the sharp picture | open | On a clean 3 Mbit/s link the first frame takes about 0.8 to 1 s |
 | [stolen-time-breaks-promises](stolen-time-breaks-promises.md) | Hosts that take much of a machine's time break the rate, and delay saves | open | time. No night has passed on separate machines |
 | [tabs-started-together-share-one-pass](tabs-started-together-share-one-pass.md) | Two screens of one account that start together count as one pass | fixed for screens that start on one edge | none |
-| [ticket-lists-no-places](ticket-lists-no-places.md) | As a cut of the store heals, a ticket lists none of the student's places | open | none |
+| [ticket-lists-no-places](ticket-lists-no-places.md) | As a cut of the store heals, a ticket lists none of the student's places | fixed, in that the ticket says so | none |
 | [token-stays-in-history](token-stays-in-history.md) | A launch's token stayed in the browser's history | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too | A launch in a tab loads one more small page and its script. |
 | [two-tabs-told-no-quorum](two-tabs-told-no-quorum.md) | Two tabs that start together on a fast path are told `no_quorum` by a healthy store | fixed by [kept places](../kept-places.md) | One tab's first save is acknowledged on its retry, within 1.5 s. Nothing is lost |
 | [two-unexplained-violations-of-real-video](two-unexplained-violations-of-real-video.md) | Two rate violations among 5,000 viewers of real video | open, and not traced | two windows, in 29.9 million frames |
@@ -134,10 +134,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [booking-mints-pass](booking-mints-pass.md) | A booking gave a newcomer to a full cluster a pass | fixed | A booking with no good pass needs a free slot, even if a stream will pass |
 | [brief-clock-jump-deletes-untouched-places](brief-clock-jump-deletes-untouched-places.md) | Five seconds of a fast clock deleted places for good | fixed | places expire later by the time for which most replicas were down, or by a step back of most clocks. The replica's state and its answers have a new field each |
 | [brief-silence-says-no-slot](brief-silence-says-no-slot.md) | A stream server's brief silence was answered with `no_slot` | fixed | none |
+| [bucket-conversion-timed-out](bucket-conversion-timed-out.md) | Two tests of the studio gave up waiting for a conversion | fixed | the checks take about two minutes longer |
 | [bucket-errors-finish-upload-without-lecture](bucket-errors-finish-upload-without-lecture.md) | A bucket's errors marked an upload done, with no lecture | fixed | none |
 | [buffered-class-piles-key-frames](buffered-class-piles-key-frames.md) | A class on a slide that leaves its buffers together escaped the booking of key frames | fixed | Such a class takes more streams where the link's rate is known |
 | [buffered-speed-overfills-link](buffered-speed-overfills-link.md) | Students who sped up from their buffers overfilled a stated link | fixed | none |
 | [busy-laptop-plays-on-in-pause](busy-laptop-plays-on-in-pause.md) | On a busy processor the picture skipped, and played on in a pause | fixed | The sound has gaps where the picture cannot keep up, and the picture shrinks. |
+| [busy-page-sends-back](busy-page-sends-back.md) | With no quorum, a page that was busy for 1.2 s went back | fixed | none |
 | [cache-dead-after-full-disk](cache-dead-after-full-disk.md) | A stream server that started on a full disk played nothing | fixed | up to 256 MiB of memory while the disk fails or is nearly full |
 | [cache-folder-deleted](cache-folder-deleted.md) | A deleted cache folder stopped a stream server for good | fixed | none |
 | [calm-second-take-lost](calm-second-take-lost.md) | A calm, silent second take was lost after a moving one | fixed | ingest reads a Matroska or WebM file once more. Joined parts whose clocks run on are refused too, though FFmpeg can read some of those whole |
@@ -154,6 +156,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [card-starts-late-with-silent-home-edge](card-starts-late-with-silent-home-edge.md) | While the edge that served the page is frozen, every lecture that it opens starts late | fixed | an edge that suddenly takes over twice as long, and over 100 ms, has its request repeated at one other |
 | [catalogue-stuck-on-dead-edge](catalogue-stuck-on-dead-edge.md) | The catalogue was stuck on the edge that had served it | fixed | one more request, with a read of the store, for each visit to the list |
 | [checker-excused-by-players-reports](checker-excused-by-players-reports.md) | Two changes to the C++ player's reports let breaches pass the checker | fixed | none |
+| [choose-is-dead-after-staying](choose-is-dead-after-staying.md) | After Choose and "Stay", no button answered the platform again | fixed | none |
 | [class-at-once-outruns-delay](class-at-once-outruns-delay.md) | A class that started at once on moving video lost the pace | fixed | None |
 | [class-cannot-reach-reserve](class-cannot-reach-reserve.md) | In a large, full cluster, a class could not reach the reserve | fixed | `refused` has a new field, `also_try`. With no room anywhere, a victim makes up to three more handshakes in each round |
 | [cleared-cache-cannot-restart](cleared-cache-cannot-restart.md) | After its cache was deleted, a stream server could not restart without the bucket | fixed | none |
@@ -172,6 +175,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [companion-blocks-handover](companion-blocks-handover.md) | One student's `due_in_ms` kept every companion from being handed over | fixed | Companions whose times differ by over 40 ms get separate streams, which merge later |
 | [companion-stalls-failover](companion-stalls-failover.md) | One viewer who ignored a `ticket` stalled all companions at a failover | fixed | A victim who gets a ticket has only what is left of their 300 ms to save again, and is otherwise detached and recovers alone |
 | [continued-place-overwritten-with-zero](continued-place-overwritten-with-zero.md) | Going back to frame 0 erased the place from which a viewing continued | fixed | with no quorum, a viewing that has no acknowledged position goes on unsaved |
+| [converting-original-is-readable](converting-original-is-readable.md) | Other users could read an original while it was converted | fixed | none |
 | [copied-erasure-drops-later-save](copied-erasure-drops-later-save.md) | A copied erasure kept out a save that was made after it | fixed | none |
 | [copied-folder-edit-late](copied-folder-edit-late.md) | In a copied folder, nodes missed an edit for a minute | fixed | speed: each node looks at every description's time each 2 s, where it did each minute |
 | [copy-again-revives-deleted-original](copy-again-revives-deleted-original.md) | A second copy brought back a removed lecture's original | fixed | none |
@@ -207,6 +211,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [damaged-log-delays-studio](damaged-log-delays-studio.md) | A bucket's damaged log delayed a studio's start | fixed | none |
 | [damaged-object-stops-library](damaged-object-stops-library.md) | One damaged description in a bucket stopped the whole library | fixed | two more requests after a read that fails |
 | [dashboard-misleads](dashboard-misleads.md) | The dashboard misled in five ways | fixed | an edge that has been silent stays out of the totals for about 2 s more |
+| [day-old-press-undoes-erasure](day-old-press-undoes-erasure.md) | A press that was over a day old saved after an erasure | fixed | none |
 | [dead-edges-return-to-map](dead-edges-return-to-map.md) | One node's return put long-dead edges back in the map | fixed | an edge that was lost with most others gets the map, and any order, up to 4 s after it returns |
 | [dead-first-address](dead-first-address.md) | A host whose first address was silent was never reached | fixed | Speed, not measured: three more system calls for each dial. |
 | [dead-proxy-raises-no-alert](dead-proxy-raises-no-alert.md) | No alert fired for a proxy that had been dead since the edges started | fixed | an edge that cannot reach `proxy.url` pages until its first request, and then raises a ticket |
@@ -216,6 +221,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [delayed-acks-close-edge](delayed-acks-close-edge.md) | Acknowledgements that came 100 ms late closed an idle edge at eight viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
 | [deleted-captions-stay-downloadable](deleted-captions-stay-downloadable.md) | Deleted captions stayed in a lecture's downloads | fixed | after a change of captions or chapters, downloads and HLS get 409 until the copies are remade, which takes about 50 s for an hour |
 | [deleted-hung-lecture-stays](deleted-hung-lecture-stays.md) | A lecture whose description hung stayed unreadable after it was deleted | fixed | none |
+| [deleted-lecture-returns-unnamed](deleted-lecture-returns-unnamed.md) | A deleted lecture came back unnamed after an earlier `lectures restored` | fixed | one more request to the director for each of up to 500 deletions. A lecture that is put back by hand is refused until the command runs, also after an earlier run |
 | [deposed-director-leads-on](deposed-director-leads-on.md) | A deposed director led on while etcd was away | fixed | a director's first message is no longer empty |
 | [digits-ignore-trim](digits-ignore-trim.md) | The digit keys ignored a trim | fixed | none |
 | [distant-shard-reported-out-of-reach](distant-shard-reported-out-of-reach.md) | A distant shard is reported out of reach while it saves | fixed | none |
@@ -258,6 +264,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [endless-chunk-line-fills-studio](endless-chunk-line-fills-studio.md) | A studio kept an endless chunk line in memory | fixed | a body's chunk lines may take no more bytes than its data, plus 80 KiB |
 | [erase-before-edges-misses-restore](erase-before-edges-misses-restore.md) | An erasure in a new store, before any edge had started, fell on another platform's student | fixed | `erase` with a config that lacks the edges' `[platform]` makes `none` the first issuer of a store that has none yet |
 | [erase-leaves-expired-students-id](erase-leaves-expired-students-id.md) | `erase` rewrote no file for a student whose places had expired | fixed | every erasure compacts its slot, even if the student had nothing stored |
+| [erase-leaves-marks-in-figures](erase-leaves-marks-in-figures.md) | `erase` left a student's marks in the figures | fixed | a studio reads the figures once more for each erasure. Students who were erased earlier keep their marks until they are erased again |
 | [erase-present-issuer](erase-present-issuer.md) | `erase --issuer` with the platform's present address erased nothing | fixed | none |
 | [erase-succeeds-without-copies](erase-succeeds-without-copies.md) | `erase` exited 0 although another shard had no copy of the erasure | fixed | while another shard is down, `erase` takes 20 s and exits with 2. The positions are erased at once, as before |
 | [erase-without-platform-misses](erase-without-platform-misses.md) | `erase` with a config that lacked `[platform]` made `none` the first issuer | fixed | with no issuer, `erase` of an unknown student needs `--issuer none` until an edge has started |
@@ -331,6 +338,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [herd-on-young-edges-moves-many](herd-on-young-edges-moves-many.md) | A premiere on edges that have just started can move over a twentieth of the viewers | fixed | A few more handovers than intended. Nobody was refused or detached, and no promise broke |
 | [here-buttons-give-zero-on-hls](here-buttons-give-zero-on-hls.md) | With the preview on HLS, the editor's "here" buttons give 0:00 | fixed | none |
 | [here-buttons-miss-seek-in-sound](here-buttons-miss-seek-in-sound.md) | The editor's "here" buttons missed a seek in a lecture with no picture | fixed | none |
+| [here-buttons-miss-seek-in-sound-quality](here-buttons-miss-seek-in-sound-quality.md) | With the quality "Sound only", "Start here" took 0:00 after a seek | fixed | none |
 | [hidden-frame-reads-offer](hidden-frame-reads-offer.md) | In a frame, an offer that was scrolled away at once counted as read | fixed | none |
 | [hidden-lecture-restarts-course-list](hidden-lecture-restarts-course-list.md) | The page after a hidden lecture began the list again | fixed | `before` may now get 409, and a program must then ask for the first page again |
 | [hidden-lecture-says-no-access](hidden-lecture-says-no-access.md) | A hidden lecture told its own students that they had no access | fixed | none |
@@ -457,6 +465,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [load-excuses-unsaved](load-excuses-unsaved.md) | `convoy load` passed a run in which saves went unanswered | fixed | none. Saved measurements gain a field, and older ones still open |
 | [load-fails-trimmed-lecture](load-fails-trimmed-lecture.md) | `convoy load` reported broken promises for a trimmed lecture | fixed | none |
 | [lone-student-refused-on-idle-edge](lone-student-refused-on-idle-edge.md) | The only student on a slow edge is refused at two seeks a second | fixed | One student who floods seeks can keep about two fifths of an idle link busy |
+| [long-course-number-locks-teacher-out](long-course-number-locks-teacher-out.md) | The teacher's page rounded a long course number | fixed | none |
 | [long-lecture-cannot-export](long-lecture-cannot-export.md) | A lecture of over four hours could not be exported | fixed | none |
 | [long-trailer-kills-node](long-trailer-kills-node.md) | One HTTP request with a long trailer ended any node | fixed | none |
 | [longer-route-closes-edge](longer-route-closes-edge.md) | 20 ms more round trip closed an edge, and made it drop viewers | fixed | A link that a rush really fills is found about a second later: see [the figures](longer-route-closes-edge.md#what-it-cost) |
@@ -465,6 +474,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [lost-answer-blocks-form](lost-answer-blocks-form.md) | After a lost answer, a form's later saves were refused | fixed | none |
 | [lost-answer-makes-twin-lecture](lost-answer-makes-twin-lecture.md) | A lost answer left a second upload of one file | fixed | an upload's record and tus metadata gain `key` |
 | [lost-edit-closes-lecture](lost-edit-closes-lecture.md) | An edit that lost a race closed the lecture for half a minute | fixed | none |
+| [lost-generation-hides-open-lecture](lost-generation-hides-open-lecture.md) | After a lost generation, `lectures restored` hid a lecture that nobody had closed since | fixed | an edited backup is not noticed if the closing is of an earlier generation, and the lecture has had 15 edits or more |
 | [lost-shard-flips-issuer](lost-shard-flips-issuer.md) | One shard's loss gave students another platform's places | fixed | every edge writes one unchanged record to each shard every 5 s. A store that has no first issuer needs all its shards, once. One more key in each shard |
 | [lost-shard-passes-outdated-ledger](lost-shard-passes-outdated-ledger.md) | After a lost shard, an outdated ledger passed | fixed | with such a ledger, `restore` reads the store once more |
 | [lost-shard-undoes-erasure](lost-shard-undoes-erasure.md) | A restore undid an erasure whose shard had lost all three disks | fixed | `restore` first reads the whole store. Each shard holds every erasure, and each `erase` deletes every shard's `damaged/` folders |
@@ -472,12 +482,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [lost-sound-script-never-retried](lost-sound-script-never-retried.md) | One lost request left a lecture silent | fixed | none |
 | [lost-track-blocks-other-captions](lost-track-blocks-other-captions.md) | A lost caption file kept all other captions out | fixed | a track that cannot be read does not count towards the limit |
 | [made-up-epoch-taken-for-a-time](made-up-epoch-taken-for-a-time.md) | An epoch that a restore had made up was taken for a time | fixed | none |
+| [manage-drops-launchs-language](manage-drops-launchs-language.md) | Manage lectures lost the launch's language | fixed | none |
 | [manage-opens-other-course](manage-opens-other-course.md) | After Back, Manage lectures opened another course | fixed | none |
 | [many-frames-block-play](many-frames-block-play.md) | Twenty frames on a course page used up the student's connections | fixed | A paused frame that is scrolled away leaves its stream, and dials again to play. |
 | [many-players-block-play](many-players-block-play.md) | On a page with many players, some could not start | fixed | on a page with several players, a start may need a handshake, and only two paused ones fill their buffers |
 | [measure-stops-at-damage](measure-stops-at-damage.md) | One object that the store could not give ended `lectures measure` | fixed | none |
 | [media-keys-go-to-closed-session](media-keys-go-to-closed-session.md) | The system's media keys went to a session that had closed | fixed | none |
 | [media-option-hides-broken-config](media-option-hides-broken-config.md) | With `--media` and faulty settings, a removal told no edge | fixed | none |
+| [mended-copy-outdates-latest-ledger](mended-copy-outdates-latest-ledger.md) | After one backup with an older copy of the ledger, the latest was refused as outdated | fixed | none |
 | [mended-erasure-supersedes-lone-device](mended-erasure-supersedes-lone-device.md) | After a restore, a once-erased student's only device was superseded | fixed | none |
 | [mended-slow-clock-erases-fresh-saves](mended-slow-clock-erases-fresh-saves.md) | Mending one replica's slow clock erased fresh saves on all five | fixed | a place that has just expired may be offered once more, while a replica has yet to hear of that |
 | [missing-mark-empties-bucket](missing-mark-empties-bucket.md) | A bucket without `changed` read as empty | fixed | none |
@@ -532,6 +544,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [old-retention-returns-by-add-shard](old-retention-returns-by-add-shard.md) | Two retired nodes' folders and one old config made a new shard drop positions | fixed | none |
 | [old-retention-returns-with-node](old-retention-returns-with-node.md) | One node with an old config and folder made its shard drop positions | fixed | one more field in each reply |
 | [old-shard-steals-empty-node](old-shard-steals-empty-node.md) | A leftover shard recruited the new store's empty node | fixed | none |
+| [old-studio-lets-editor-overwrite-captions](old-studio-lets-editor-overwrite-captions.md) | With a studio of 0.5.0, the new editor could replace a colleague's captions | fixed | until the studios are upgraded, any edit by a colleague makes a change of captions a conflict, as in 0.5.0 |
 | [old-tab-after-expiry](old-tab-after-expiry.md) | After a position expired, an old tab overwrote another device's place | fixed | see [K1](K1.md) |
 | [older-read-closes-lecture](older-read-closes-lecture.md) | A read that lags by two edits closes the lecture | fixed | none |
 | [one-damaged-object-stops-copy](one-damaged-object-stops-copy.md) | One damaged description in the bucket stopped `lectures copy` | fixed | none |
@@ -575,6 +588,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [pause-in-frame-listener](pause-in-frame-listener.md) | A pause from a `frame` listener on a busy page left a black picture | fixed | none |
 | [paused-on-unready-edge-never-resumes](paused-on-unready-edge-never-resumes.md) | Viewers paused on an unready edge could not resume anywhere | fixed | none |
 | [paused-page-overrides-later-progress](paused-page-overrides-later-progress.md) | A paused player hid another device's later progress | fixed | one read of the store when the list is shown beside or after a paused player |
+| [paused-return-from-hls-saves-nothing](paused-return-from-hls-saves-nothing.md) | Back from HLS in a pause, the player showed a place that it had not saved | fixed | such a return asks an edge for one picture |
 | [paused-victim-loses-place](paused-victim-loses-place.md) | A paused viewer with a full buffer cannot resume in a full cluster after their edge's crash | fixed | a handshake for each such viewer, 3 to 8 s after the failure |
 | [phone-frame-hides-choices](phone-frame-hides-choices.md) | In a frame as wide as a phone, a choice was cut off and then covered | fixed | none |
 | [pick-dated-in-platforms-future](pick-dated-in-platforms-future.md) | A pick was dated in the platform's future | fixed | none |
@@ -606,6 +620,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [refused-earlier-recovers-late](refused-earlier-recovers-late.md) | A viewer who had to wait for room takes up to 5 s to recover | fixed | none |
 | [refused-files-vanish](refused-files-vanish.md) | Refused files vanished | fixed | none |
 | [refused-load-keeps-picture](refused-load-keeps-picture.md) | A refused load kept the last lecture's picture | fixed | The picture is black between two lectures. |
+| [refused-offer-repeats-frames](refused-offer-repeats-frames.md) | After a refused offer, the screen repeated frames | fixed | none |
 | [refused-paused-seek-is-silent](refused-paused-seek-is-silent.md) | A paused seek that was refused left a blank screen and no word | fixed | none |
 | [refused-play-forgets-place](refused-play-forgets-place.md) | After a refused Play, the next one started at an old seek and saved there | fixed | none |
 | [refused-play-keeps-old-route](refused-play-keeps-old-route.md) | A play that was refused tries again with its old route | fixed | none |
@@ -661,6 +676,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [restored-skips-binned-lecture](restored-skips-binned-lecture.md) | `lectures restored` forgot the closings of a lecture that the backup had as removed | fixed | none |
 | [restored-trusts-lagging-read](restored-trusts-lagging-read.md) | `lectures restored` reopened a closed lecture if one read lagged | fixed | the command writes each closed lecture's description once more, a byte longer |
 | [restored-upload-makes-twin-and-loses-original](restored-upload-makes-twin-and-loses-original.md) | A restored upload became a second lecture, whose removal took the first one's original | fixed | `lectures remove` of an uploaded lecture lists the library; no original is deleted while a description is unreadable |
+| [restored-upload-opens-hidden](restored-upload-opens-hidden.md) | A restore published an upload again, though its lecture had been hidden | fixed | a new field in an upload's record. Creating an upload that has a release asks the cluster once. After a restore, an upload may be hidden for another lecture's closing |
 | [result-opens-other-language](result-opens-other-language.md) | A Spanish result opened with English captions | fixed | none |
 | [result-overrides-chosen-captions](result-overrides-chosen-captions.md) | A search's result overrode the chosen captions | fixed | an optional parameter `language` of `/moments` |
 | [resume-in-full-cluster-asks-larger-picture](resume-in-full-cluster-asks-larger-picture.md) | On a full link, a student who pauses for a moment cannot resume, as the player insists on a larger picture | fixed | such a resume takes one more request, 110 ms later |
@@ -673,9 +689,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [retired-node-undoes-restore](retired-node-undoes-restore.md) | A retired node that was seated again undid a restore | fixed | a restore into the backup's own store writes twice for each missing position |
 | [retried-pause-outranks-later-pause](retried-pause-outranks-later-pause.md) | After an outage of the store, a paused phone's retry outranked a laptop that played later | fixed | two more writes for the first place's save when another place's clock was ahead. If that happens in the last 5 s before a pause, the two may later be listed in the wrong order behind the first |
 | [return-from-hls-stops-lecture](return-from-hls-stops-lecture.md) | In a full cluster, the return from HLS stopped a lecture | fixed | a return from HLS takes a stream for one more round trip |
+| [return-from-hls-undoes-erasure](return-from-hls-undoes-erasure.md) | A return from HLS saved a place after an erasure, with no press | fixed | none |
 | [return-from-hls-unmutes](return-from-hls-unmutes.md) | The return from HLS unmuted a lecture, and dropped its speed | fixed | none |
 | [returned-edge-routes-to-dead](returned-edge-routes-to-dead.md) | An edge that returned routed students to dead edges for 4 s | fixed | a director that was cut off together with some edges gives the others a partial map as they return, as 3915fcf did |
 | [returned-server-unused-without-director](returned-server-unused-without-director.md) | With no director, edges never dial a stream server that has come back, so the next crash strands viewers | fixed | none |
+| [returned-student-told-erased](returned-student-told-erased.md) | A student who had once been erased saved nothing, if their first save came with a recovery | fixed | none |
 | [returning-director-refuses-plays](returning-director-refuses-plays.md) | Plays were refused when a cut-off director returned | fixed | see [the second fix](dead-edges-return-to-map.md) |
 | [returning-zone-gives-reserve-away](returning-zone-gives-reserve-away.md) | A returning zone gives the reserve to newcomers, so the next zone's loss strands viewers | fixed | a node that wakes while no director is elected admits fewer newcomers until one is |
 | [returning-zone-sheds-viewers](returning-zone-sheds-viewers.md) | A zone's return overfills the other zones' stream servers with padding | fixed | distant links to a slow or busy server are warmed later, or less, so a first lead-in there can take more round trips |
@@ -696,6 +714,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [search-gives-too-few-moments](search-gives-too-few-moments.md) | The search gave three of a word's five moments | fixed | none of its own |
 | [search-keeps-replaced-recordings-length](search-keeps-replaced-recordings-length.md) | Search went by the length of a recording that had been replaced | fixed | none |
 | [search-misses-nearby-words](search-misses-nearby-words.md) | The search missed one pair of nearby words in four | fixed | none of its own |
+| [search-misses-word-over-three-cues](search-misses-word-over-three-cues.md) | A search missed a word that ran over three cues, or had a variation selector | fixed | none |
 | [search-misses-words-at-apostrophes](search-misses-words-at-apostrophes.md) | The search missed words at apostrophes | fixed | none |
 | [search-misses-words-in-close-cues](search-misses-words-in-close-cues.md) | The search missed words that were two cues apart | fixed | a larger index: see [the search's design](../caption-search.md) |
 | [second-copy-silently-drops-chapters](second-copy-silently-drops-chapters.md) | A second copy left new chapters behind | fixed | the command now exits with 2 where a change or removal in the folder stays behind |
@@ -712,6 +731,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-1402757](seed-1402757.md) | A newcomer who acts three times in 32 ms is refused for slots | fixed | none |
 | [seed-1408202](seed-1408202.md) | A seek is late when its edge dies while another is frozen | fixed | a crowded edge takes a few more seeks |
 | [seed-1582](seed-1582.md) | A recovery was braked by holds for another step back | fixed | none |
+| [seed-2348](seed-2348.md) | A resume after a refused seek was judged against the old place | fixed | none |
 | [seed-305122](seed-305122.md) | A player took back the place that it had saved for an interruption | fixed | none |
 | [seed-305371](seed-305371.md) | A viewer who had come with patience was not told that their stream's server had failed | fixed | none |
 | [seed-318333](seed-318333.md) | A play gets no answer in time while the only listed edge is deaf | fixed | none |
@@ -719,6 +739,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-320563](seed-320563.md) | A victim who booked from the buffer was counted as not recovering | fixed | none |
 | [seed-5572](seed-5572.md) | A distant resume reaches a faster speed late if its edge is deaf | fixed | none |
 | [seed-571](seed-571.md) | An edge that had just been cut off called itself sound | fixed | none |
+| [seed-6300](seed-6300.md) | On a full server of ten slots, a booked viewer was let go and stalled | fixed | at a full server, one who comes back after over 3 s waits for a slot that is not promised |
 | [seed-700876](seed-700876.md) | A first frame after 563 ms | fixed | A start that finds no slot is refused, where it could have joined a stream whose server has been quiet for 120 ms |
 | [seed-703366](seed-703366.md) | 5 s of play with no save when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-708142](seed-708142.md) | No frame for 3.4 s after an edge froze | fixed | one more request from a viewer whose request crossed a failure |
@@ -838,6 +859,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [two-runs-shrink-picture](two-runs-shrink-picture.md) | A change of speed and a pause could shrink the picture on a good link | fixed | A link that is too slow is noticed one stall later after a seek. |
 | [two-saves-get-tickets-for-ever](two-saves-get-tickets-for-ever.md) | Two claims in flight got tickets for ever | fixed | none |
 | [typed-chapters-dropped](typed-chapters-dropped.md) | Typed chapters were dropped | fixed | none |
+| [unasked-double-click-picks-twice](unasked-double-click-picks-twice.md) | In a frame that may not ask, a double click on Choose sent two answers | fixed | none |
 | [unbooked-seeks-stall-playing-viewers](unbooked-seeks-stall-playing-viewers.md) | One student's seeks without a lead-in overfill the link | fixed | A seek with `"lead_in":false` can be refused for the link, like any other. The lead-ins of victims and of switches down now count as debt, so starts and seeks wait behind them. See also [the share](one-students-seeks-refuse-others.md) |
 | [unchanged-captions-conflict](unchanged-captions-conflict.md) | A colleague's other edit keeps an open editor from replacing captions | fixed | a new field in a teacher's description |
 | [undrain-forgotten-after-a-day](undrain-forgotten-after-a-day.md) | A node that was away for over a day came back drained | fixed | a dead node that may have missed an undrain stays in `status` until it returns or is drained |
