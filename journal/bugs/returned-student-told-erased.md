@@ -10,3 +10,5 @@ An independent tester (a model) found it, for 3 of 16 students whose edge was ki
 **Fix.** It goes by the age that the player stated, which is the least that can be true. Otherwise the save gets a ticket.
 
 **Test.** `Saving.AFirstSaveThatComesWithARecoveryIsRefusedOnlyIfItsPressWasBeforeTheErasure`.
+
+**A bug of the fix.** It first rounded that age down to seconds, so another tester's presses in the second before an erasure saved again, 6 times in 12. `Saving.APressJustBeforeAnErasureGetsNoTicketThoughItComesWithARecovery` shows that.

@@ -150,10 +150,8 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   viewer.request = {play, now};
   network_.hurry();
   // It was written before the admission, so nothing limits how long it has been on its way.
-  if (auto& save = viewer.request->play.save; save && save->pressed_ago) {
-    save->pressed_s = *save->pressed_ago / 1s;  // The press is at least that old.
-    save->pressed_ago = PositionWriter::kUnknownAge;
-  }
+  if (auto& save = viewer.request->play.save; save && save->pressed_ago)
+    *save->pressed_ago += PositionWriter::kUnknownAge;
   viewer.request->play.switching =
       play.switching && !is_handover(viewer.request->intent) && viewer.seat.stream() != nullptr;
   if (const auto denial = check_at_door(now, viewer, play)) return refuse(now, viewer, *denial);

@@ -58,7 +58,7 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 }
 
 void PositionWriter::save(Time now, const wire::Save& save) {
-  if (first_pressed_ago_ == kUnknownAge)
+  if (first_pressed_ago_ >= kUnknownAge)
     first_pressed_ago_ = save.pressed_ago.value_or(kUnknownAge);
   if (!waiting_ || save.sequence >= waiting_->sequence) {
     waiting_ = save;
@@ -110,7 +110,7 @@ Time PositionWriter::written_after(Time now, const wire::Save& save) const {
 std::optional<Time> PositionWriter::earliest_writing(Time now) const {
   if (is_recent(now)) return in_hand_after_;
   const Duration pressed_ago = in_hand_.pressed_ago.value_or(kUnknownAge);
-  if (pressed_ago == kUnknownAge) return std::nullopt;
+  if (pressed_ago >= kUnknownAge) return std::nullopt;
   return std::min(in_hand_came_,
                   opened_ + std::max<Duration>(pressed_ago - first_pressed_ago_, 0s));
 }
@@ -290,8 +290,9 @@ bool PositionWriter::follows_erasure(Time now, const PositionRecord& record) con
 bool PositionWriter::precedes_erasure(Time now, const PositionRecord& record) const {
   if (in_hand_.epoch >= record.erased || (!in_hand_.pressed_ago && in_hand_.pressed_s == 0))
     return false;
-  const Duration exact = in_hand_.pressed_ago.value_or(kUnknownAge);
-  const Duration age = exact != kUnknownAge ? exact : std::chrono::seconds(in_hand_.pressed_s);
+  // The press is at least as old as the player said.
+  const Duration age =
+      in_hand_.pressed_ago.value_or(std::chrono::seconds(in_hand_.pressed_s)) % kUnknownAge;
   const WallTime clock = store_.clock(now, key_);
   return before(clock, now - in_hand_came_ + age) < before(record.erased, kErasureMargin) &&
          record.erased <= clock;

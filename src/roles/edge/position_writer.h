@@ -20,7 +20,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   // `saved`, `unsaved` or `ticket`.
   using Answer = std::function<void(Time now, const wire::EdgeMessage& answer)>;
 
-  // The `pressed_ago` of a save that was written before the admission.
+  // It is added to the `pressed_ago` of a save that was written before the admission.
   static constexpr Duration kUnknownAge = Duration::max() / 2;
 
   PositionWriter(Time now, PositionStore& store, Random& random, PositionKey key,

@@ -759,6 +759,18 @@ TEST_F(Saving, AFirstSaveThatComesWithARecoveryIsRefusedOnlyIfItsPressWasBeforeT
   }
 }
 
+TEST_F(Saving, APressJustBeforeAnErasureGetsNoTicketThoughItComesWithARecovery) {
+  const WallTime erased = store.clock(world.now(), kAna) + kErasureMargin / 1us;
+  merge_into(store.records[kAna], erasure_at(erased));
+  world.run_for(5200ms);
+  wire::Play play{.lecture = 7, .frame = 900, .reason = wire::PlayReason::kRecover, .viewing = 5};
+  play.save = {.sequence = 1, .position = 900, .claim = true, .pressed_ago = 5500ms, .stamp = 0};
+  const Client& client = connect(play, "ana");
+  world.run_for(200ms);
+  EXPECT_THAT(client.told<wire::Ticket>(), ElementsAre());
+  EXPECT_EQ(client.told<wire::Unsaved>().size(), 1U);
+}
+
 TEST_F(Saving, ATicketDatesThePressOfAPauseOnAConnectionThatIsOlderThanTheErasure) {
   Client& client = watch_and_save(100);
   erase();
