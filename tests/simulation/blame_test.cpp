@@ -18,13 +18,13 @@ class Router final : public Tap, private LinkHandler {
   Router() : Tap([](std::string&) {}) {}
 
   void reset_connections(Time now) {
-    while (!links_.empty()) reset(now, links_.begin()->first);
+    while (!links_.empty()) cut_off(now, links_.begin()->first);
   }
   // As a firewall before that edge would, now and at every later dial.
   void reject(Time now, const Address& edge) {
     rejected_ = edge;
     for (const LinkId link : dialled_[edge]) {
-      if (links_.contains(link)) reset(now, link);
+      if (links_.contains(link)) cut_off(now, link);
     }
   }
 
@@ -42,7 +42,7 @@ class Router final : public Tap, private LinkHandler {
   }
 
  private:
-  void reset(Time now, LinkId link) {
+  void cut_off(Time now, LinkId link) {
     Tap::close(link);
     on_close(now, link);
   }
