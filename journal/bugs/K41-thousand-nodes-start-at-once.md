@@ -5,7 +5,8 @@
 
 K41, which [the benchmark of idle nodes](../sleeping-links.md#what-went-wrong) met in two runs of two. It starts 20 nodes at a time since.
 
-It still shows at 5760d7eb. In one run of that benchmark's cluster with no waves, neither director answered with a node that was up in 150 s, and two of five sampled edges became ready.
+At 5760d7eb we started that benchmark's cluster once with no waves, on four cores of a busy machine. For 150 s neither director reported a node as up, and only two of five sampled edges became ready.
+But in waves, on four cores too, the first 20 edges were not all ready within the benchmark's minute. So that run does not show that starting at once is the trigger: four such cores may be too few either way.
 
 **Cause.** The store and the directors get no more of a core than any other process. A profile suggests that edges which miss the store keep the cores full, by dialling relays and witnesses. No fix was tried.
 
