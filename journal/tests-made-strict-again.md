@@ -29,11 +29,21 @@ The real runs were on a machine with a load of 55 to 130, and the audit's at a s
 In one run of `zone-cut`, a resume got `no_slot` 2.1 s after the cut ended. The slots in use had gone from 186 to 207 as the zone came back, and were then 195, where two zones have 200.
 Probably the zone's old streams and its viewers' handovers filled the reserve's limit. That is not traced. The same run refused twelve requests while the zone was away, so it had next to no room. The check stays.
 
+## Going back in a disaster
+
+Disaster seeds judged only frames and positions. Now each viewer who goes back needs both a shard that may have had no quorum just then, and the failure of a node that served them.
+
+The checker's own rule failed 17 of the first 440 runs. The four victims that we traced were rightly sent back. It looks for a failure only in the last 3 s once a player has left its stream, and after a power cut victims wait longer. `convoy load` has that rule too, so it can count a late recovery as a violation of order as well.
+So here the failure may be as old as the viewer's outage. Two runs of about 1,200 still failed: those victims were waiting for a stream to pass, for which the checker keeps no outage. So the failure may also date from when they got their last stream server.
+Where the checker has forgotten those servers, the store alone is judged. Two of 12,800 fresh seeds showed the need for these last rules, again with true victims.
+
+A planted player that goes back at every interruption, and at every failed save, is caught in 22 of 40 runs for the quorum and in 16 for the servers. No other check of those runs noticed it.
+Two subtler ones passed all of 160 runs: a player that ignores an edge's explanation, and an edge that blames the store for any failed save. The store is given 5 s to catch up after each fault, which excuses much of a disaster. The unruly devices are not judged.
+
 ## Not made stricter
 
 - `may_be_slowness` still retries. Those tests judge positions on the real clock, and would fail on a slow machine.
 - `convoy load` still excuses a student who is never acknowledged after two replicas' faults, as `--fault` gives no end.
 - One save of 48 may fail on a slow shard, and gathered saves have 800 ms. The [reasons](changed-tests-0.5.0.md) hold.
 - Nothing was done about the failures [by chance](failures-by-chance.md), the means in `LongRoute` and `SimulatorOfEdges`, or the guards that skip tests on older systems.
-- Disaster seeds still do not judge whether going back was justified.
 - The reviewers' other objections stand.

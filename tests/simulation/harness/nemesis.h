@@ -17,7 +17,8 @@ enum class Weather : std::uint8_t {
   kTenSlots,
   // Three zones, which fail one at a time, between spells of rough weather. Every promise holds.
   kZoneLoss,
-  // Anything, up to power loss everywhere. Viewers may wait, but get no wrong frame or position.
+  // Anything, up to power loss everywhere. Viewers may wait, but get no wrong frame or position,
+  // and go back only as promise 4 allows.
   kDisaster,
   // As harsh, for the store alone, and several times as often.
   kStoreStorm,

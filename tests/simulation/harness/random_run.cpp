@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
+#include <ranges>
 
 #include "simulation/harness/trace_builder.h"
 
@@ -119,6 +120,50 @@ std::vector<std::string> wrong_answers(const check::Findings& findings) {
   return lines;
 }
 
+// A disaster can keep victims waiting, so their failure may be as old as their last frame. Nothing
+// is returned if that came before all that the checker has kept of their servers.
+std::optional<check::Suspicion> since_last_frame(check::Suspicion rewind,
+                                                 const check::Findings& findings) {
+  for (const check::Outage& outage : findings.outages) {
+    const Duration from = outage.where.time - check::kRecoveryLimit;
+    if (outage.where.student == rewind.violation.student && from < rewind.from &&
+        outage.ended >= rewind.to) {
+      if (outage.services.empty() || outage.services.front().from > outage.where.time)
+        return std::nullopt;
+      rewind.from = from;
+      rewind.services = outage.services;
+    }
+  }
+  // One who was waiting for a stream to pass has no outage, so it may date from their last source.
+  for (const check::Service& service : rewind.services | std::views::reverse) {
+    if (service.stream_server.empty()) continue;
+    rewind.from = std::min(rewind.from, service.from);
+    return rewind;
+  }
+  return std::nullopt;
+}
+
+// Going back needs both a store with no quorum, and the failure of a node that served the viewer.
+std::vector<std::string> needless_rewinds(const check::Findings& findings, const Cluster& cluster) {
+  check::Findings rewinds;
+  for (check::Suspicion rewind : findings.suspicions) {
+    if (rewind.no_quorum != check::NoQuorum::kNeededToo) continue;
+    if (auto of_server = since_last_frame(rewind, findings)) {
+      of_server->violation.what += ", though none of their servers had failed";
+      of_server->no_quorum = check::NoQuorum::kIrrelevant;
+      rewinds.add(std::move(*of_server));
+    }
+    rewind.violation.what += ", though the store had its quorum";
+    rewind.services.clear();
+    rewind.no_quorum = check::NoQuorum::kExcusesAlone;
+    rewinds.add(std::move(rewind));
+  }
+  std::vector<std::string> lines;
+  for (const check::Violation& each : check::judge(rewinds, cluster.faults()).examples)
+    lines.push_back(check::describe(each));
+  return lines;
+}
+
 std::uint32_t from_environment(const char* name, std::uint32_t otherwise) {
   const char* value = std::getenv(name);
   return value == nullptr ? otherwise : std::stoul(value);
@@ -178,8 +223,12 @@ RunResult run_seed(std::uint32_t seed, Weather weather) {
   append(result.story, nemesis.diary());
   for (const std::size_t audience : audiences) {
     const check::Findings& findings = simulation.findings(audience);
-    append(result.problems, weather >= Weather::kDisaster ? wrong_answers(findings)
-                                                          : simulation.broken_promises(audience));
+    if (weather >= Weather::kDisaster) {
+      append(result.problems, wrong_answers(findings));
+      append(result.problems, needless_rewinds(findings, simulation.cluster()));
+    } else {
+      append(result.problems, simulation.broken_promises(audience));
+    }
     result.frames_shown += findings.frames_shown;
     result.victims += simulation.verdict(audience).victims;
   }
