@@ -88,6 +88,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-1202537](seed-1202537.md) | A newcomer is refused for slots long after the faults | not reproduced | none |
 | [seed-1402572](seed-1402572.md) | Viewers go back while three returned replicas wait for a fourth | fixed, in the checker | Saving stopped for 14 s, 9 s of them with four of five replicas running. Twelve viewers went back |
 | [seed-4401491](seed-4401491.md) | A start is late when a stream server and then its edge go deaf | not reproduced | One first frame after 683 ms |
+| [seed-6300](seed-6300.md) | On a full server of ten slots, a booked viewer was let go and stalled | fixed, but for a race between two edges | at a full server, one who comes back after over 3 s waits for a slot that is not promised |
 | [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | partly fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [severed-or-alone](severed-or-alone.md) | A zone cannot tell a cut from the other zones' death | open | time, one refusal, or play that is unsaved until the cut ends |
@@ -739,7 +740,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-320563](seed-320563.md) | A victim who booked from the buffer was counted as not recovering | fixed | none |
 | [seed-5572](seed-5572.md) | A distant resume reaches a faster speed late if its edge is deaf | fixed | none |
 | [seed-571](seed-571.md) | An edge that had just been cut off called itself sound | fixed | none |
-| [seed-6300](seed-6300.md) | On a full server of ten slots, a booked viewer was let go and stalled | fixed | at a full server, one who comes back after over 3 s waits for a slot that is not promised |
 | [seed-700876](seed-700876.md) | A first frame after 563 ms | fixed | A start that finds no slot is refused, where it could have joined a stream whose server has been quiet for 120 ms |
 | [seed-703366](seed-703366.md) | 5 s of play with no save when an edge froze during play from memory | fixed | one more request from a viewer whose request crossed a failure |
 | [seed-708142](seed-708142.md) | No frame for 3.4 s after an edge froze | fixed | one more request from a viewer whose request crossed a failure |

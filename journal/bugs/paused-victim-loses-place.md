@@ -20,3 +20,5 @@ An independent tester (a model) found it, and wrote this account.
 **Fix.** Both players send that handover, after those who play have recovered, and repeat it while the pass is good. If a resume is refused before then, they send it at once, and ask again.
 
 **Tests.** "a paused viewer with no stream takes up their place again when their edge has failed" and the next, in `tests/scenarios/failures.txt`.
+
+The audit later counted that request as too early, in `overload-faults` and `link-cuts`. The protocol's page now allows it, and the C++ player records it as `called`, which has no test.

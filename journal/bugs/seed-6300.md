@@ -1,6 +1,6 @@
 # On a full server of ten slots, a booked viewer was let go and stalled
 
-**State:** fixed
+**State:** fixed, but for a race between two edges
 **Cost:** at a full server, one who comes back after over 3 s waits for a slot that is not promised
 
 Seed 6300 found it at b530689b, with no fault in the cluster. A viewer played from their buffer, with a booking that had been admitted. They were then detached with `no_slot`, twice, and their screen stood for 1.37 s.

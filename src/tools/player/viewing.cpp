@@ -516,7 +516,6 @@ void Viewing::on_notice(Time now, const wire::EdgeMessage& message) {
   } else if (const auto* ticket = std::get_if<wire::Ticket>(&message)) {
     saver_.on_ticket(now, *ticket);
   } else if (std::holds_alternative<wire::AskAgain>(message)) {
-    context_.events.on_called(now);
     ask_at_ = std::min(ask_at_, now);
     on_place_taken(now);
   } else if (const auto* rewound = std::get_if<wire::Rewound>(&message)) {

@@ -66,6 +66,7 @@ class Viewing : private Feed::Listener {
   void on_notice(Time now, const wire::EdgeMessage& message) override;
   void on_link_changed(Time now) override { saver_.on_link_changed(now); }
   void on_place_taken(Time now) override {
+    context_.events.on_called(now);
     if (jump_ && jump_->refused()) jump_->due = now;
   }
   wire::Play identity() const override;
