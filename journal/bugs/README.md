@@ -706,6 +706,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [same-frame-not-offered-again](same-frame-not-offered-again.md) | A place that had been accepted once was not offered again | fixed | none |
 | [same-name-behind-proxy](same-name-behind-proxy.md) | Behind a proxy, a second edge of one name was let in | fixed | a new field in a node's hello. A node that returns within 1 s of a silent death joins 2 s later |
 | [save-here-loses-stream](save-here-loses-stream.md) | "Save it here" threw a playing viewer off a full cluster | fixed | none |
+| [saved-return-falls-back-to-hls](saved-return-falls-back-to-hls.md) | A paused return from HLS went back to HLS after a short outage | fixed | none |
 | [scc-non-drop-drifts](scc-non-drop-drifts.md) | SCC captions with non-drop timecode ran 3.6 s an hour early | fixed | captions that were stored before keep their times until they are added again |
 | [scrolling-in-pause-gives-up-place](scrolling-in-pause-gives-up-place.md) | A paused student who scrolls down the course's page loses their place on the edge | fixed | up to seven paused frames of a student stay connected out of sight |
 | [search-confuses-long-words](search-confuses-long-words.md) | The search took long words for each other | fixed | none of its own |

@@ -545,6 +545,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const { session } = this;
     await delay(LOAD_RETRY_MS);
     if (!this.returning || !session || session !== this.session) return;
+    // A paused one never moves, so its admission completes the return.
+    if (this.paused && session.viewing?.id) return;
     this.fallToPlain(session);
     await this.returnFromPlain();
   }

@@ -147,6 +147,16 @@ test("it plays again if the room is gone when the usual player asks", async (t) 
   await until(page, "refusals > 0 && player.plain !== undefined && !player.paused");
 });
 
+test("but not in a pause, once an edge has admitted it", async (t) => {
+  const { page } = await aboutToReturn(t, "tia", []);
+  await page.evaluate("player.pause(); player.currentTime = 40");
+  await until(page, "player.diagnostics?.saved === 40 && (window.first = player.session)");
+  // As a refusal just before the admission does.
+  await page.evaluate("void player.giveUpReturning()");
+  await page.evaluate("new Promise((resolve) => setTimeout(resolve, 1500))");
+  assert(await page.evaluate("player.session === first"));
+});
+
 test("the usual player takes over what was chosen in the browser's controls", async (t) => {
   const viewer = await aboutToReturn(t, "gus", []);
   await viewer.page
