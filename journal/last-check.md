@@ -55,6 +55,9 @@ To tell the product from the machine, six failed scenarios ran once more, alone 
 A copy of `tickets` that logs each answer, and does not stop at a missing place, ran once with each of efe1e2ed and 69cf4110, at a scale of 0.2.
 With the first, the same four races lacked places, only in their first turn, and each of those had been answered with a ticket. 69cf4110 listed them all.
 
+We later compared `burst` at a scale of 0.3 on eight cores of the busy machine, in turns. 0cac04eb had 477 and 475 late starts, and 69cf4110 had 442. Its second run was cut short.
+The rate broke 11 and 4 times against once, and 14 and 4 viewers left a healthy edge against one. So both fail at that size, and a small regression is not ruled out.
+
 While a link settled, `shedding`, `letting-go` and `letting-go-unsaved` had 1,553, 6,894 and 6,805 violations, which the audit counts apart. Two drains missed their aim.
 
 This check ran no new seeds, upgrade, release night or browser test.

@@ -7,6 +7,6 @@ An independent tester (a model) found it. At a lecture's end, Play then did not 
 
 **Cause.** A return is given up if it is refused before the picture has moved. A paused one now makes requests, and never moves.
 
-**Fix.** It is not given up in a pause, once an edge has admitted it. Never giving up in a pause was tried first, but a refused viewing then saved nothing until Play.
+**Fix.** It is not given up in a pause, and that viewing repeats a refused request until it is admitted. With only the first half, it saved nothing until Play. Giving up unless it had been admitted left the tester's script showing the bug.
 
-**Test.** In `web/test/browser/fallback.test.ts`, "but not in a pause, once an edge has admitted it". It fails without the fix.
+**Test.** In `web/test/browser/fallback.test.ts`, "but not in a pause, where it asks until it can save the place". It fails without the fix.

@@ -544,9 +544,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private async giveUpReturning(): Promise<void> {
     const { session } = this;
     await delay(LOAD_RETRY_MS);
-    if (!this.returning || !session || session !== this.session) return;
-    // A paused one never moves, so its admission completes the return.
-    if (this.paused && session.viewing?.id) return;
+    if (!this.returning || this.paused || !session || session !== this.session) return;
     this.fallToPlain(session);
     await this.returnFromPlain();
   }

@@ -228,6 +228,11 @@ export class Viewing implements FeedListener {
     return idle && this.options.mayStayConnected?.() === false;
   }
 
+  /** A refused one waits for Play, unless the viewing began in a pause in order to save a place. */
+  private get repeatsJump(): boolean {
+    return !this.paused || (this.id === 0 && !this.stopped && !!this.options.sitting?.paused);
+  }
+
   /** It is about to make no request that the cluster owes it. */
   private get standsIdle(): boolean {
     const waits = this.paused || (this.jump?.need === "needed" && isRefused(this.jump));
@@ -398,14 +403,14 @@ export class Viewing implements FeedListener {
     if (now >= this.actedAt + SHOW_BY_MS) this.playMeanwhile();
     if (!this.jump) {
       if (!this.stopped && now >= this.askAt) this.keepFed();
-    } else if (!this.paused && isRefused(this.jump) && now >= this.jump.due) {
+    } else if (this.repeatsJump && isRefused(this.jump) && now >= this.jump.due) {
       if (this.booking) this.beginJump(this.booking);
       else this.askJump(this.jump);
     }
     if (this.saver.sendDue) this.sendSave();
     if (this.standsIdle) this.feed.reclaimPlace(this.position, !this.paused);
     this.feed.advance();
-    const asksAgain = this.jump ? !this.paused : this.supply.lost || this.askAt > now;
+    const asksAgain = this.jump ? this.repeatsJump : this.supply.lost || this.askAt > now;
     if (!asksAgain && !this.feed.asking) this.feed.stopAskingAgain();
   }
 

@@ -122,7 +122,7 @@ async function aboutToReturn(t: TestContext, student: string, reasons: string[])
     }
     send(text) {
       const { reason, request } = JSON.parse(text);
-      if (!${JSON.stringify(reasons)}.includes(reason)) return super.send(text);
+      if (window.room || !${JSON.stringify(reasons)}.includes(reason)) return super.send(text);
       refusals++;
       const data = JSON.stringify({ type: "refused", request, reason: "no_slot", retry_ms: 500 });
       setTimeout(() => this.dispatchEvent(new MessageEvent("message", { data })));
@@ -147,14 +147,15 @@ test("it plays again if the room is gone when the usual player asks", async (t) 
   await until(page, "refusals > 0 && player.plain !== undefined && !player.paused");
 });
 
-test("but not in a pause, once an edge has admitted it", async (t) => {
-  const { page } = await aboutToReturn(t, "tia", []);
+test("but not in a pause, where it asks until it can save the place", async (t) => {
+  const { page } = await aboutToReturn(t, "tia", ["start"]);
   await page.evaluate("player.pause(); player.currentTime = 40");
-  await until(page, "player.diagnostics?.saved === 40 && (window.first = player.session)");
-  // As a refusal just before the admission does.
-  await page.evaluate("void player.giveUpReturning()");
-  await page.evaluate("new Promise((resolve) => setTimeout(resolve, 1500))");
+  await until(page, "player.session && (window.first = player.session)");
+  await until(page, "refusals > 3 || player.session !== first");
   assert(await page.evaluate("player.session === first"));
+  await page.evaluate("window.room = true");
+  await until(page, "player.diagnostics?.saved === 40");
+  assert(await page.evaluate("player.session === first && player.paused"));
 });
 
 test("the usual player takes over what was chosen in the browser's controls", async (t) => {
