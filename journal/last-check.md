@@ -60,7 +60,19 @@ The rate broke 11 and 4 times against once, and 14 and 4 viewers left a healthy 
 
 While a link settled, `shedding`, `letting-go` and `letting-go-unsaved` had 1,553, 6,894 and 6,805 violations, which the audit counts apart. Two drains missed their aim.
 
-This check ran no new seeds, upgrade, release night or browser test.
+## An upgrade, and a record of clients
+
+Two other independent testers (models) ran these at 183d501c.
+
+A running 69cf4110 with 100 viewers was upgraded five times: twice with a folder, and three times with a bucket. No run had a violation or a refusal, and places, erasures and figures were whole in all.
+One check of an upload failed in the first run with a bucket, for a cause that was not recorded. In the next two that lecture was refused just after its upload was done, and played within the 3 s that the tester then allowed.
+Zones, a proxy, open tabs and the units under systemd were not tried.
+
+Six runs of 104 to 409 devices had single faults, two upgrades, and lost quorums in zones and behind both proxies. Their record had no wrong or skipped frame, no lost acknowledged place, and no erased place that came back.
+**It settles neither the rate nor the start**, as the recorder stalled for up to 840 ms, and it did not judge promise 5. Recoveries behind HAProxy took over 3 s during those stalls.
+The run behind nginx flagged 107 rewinds, of which two were traced: [a bug](bugs/busy-page-sends-back.md), and a mistake of the tester's checker.
+
+[The new seeds](last-seeds.md) and [the shortened nights](cost-of-the-fixes.md) are apart. No whole night was run.
 
 ## Changed tests
 
