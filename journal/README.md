@@ -177,6 +177,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The simulated cluster](simulation.md) | Production code under seeded faults, and the bugs that it found |
 | [The independent check](independent-check.md) | A second judge, written apart from the first, with all of its runs |
 | [The last check of 0.5.0](last-check-0.5.0.md) | The whole audit, zones, 20,000 seeds, the upgrade and the package, with every failure |
+| [The last seeds](last-seeds.md) | 15,000 new seeds, of which two failed |
 | [Changed tests](changed-tests.md) | A verdict on each test and promise that the bug fixes changed |
 | [Changed tests in 0.5.0](changed-tests-0.5.0.md) | The same for kept places, five replicas and ordered edits |
 | [Tests made strict again](tests-made-strict-again.md) | What became of the tests that had been made easier |

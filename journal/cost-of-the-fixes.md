@@ -163,3 +163,44 @@ The median processor time, as the host measured it, was 3.8% higher. The zones' 
 | The cluster's processor seconds | 3,829, 2,714, 2,766 | 3,589, 2,883, 2,679 |
 
 The median processor time was 4% higher, within the old range.
+
+### The last check
+
+An independent tester (a model) ran `69cf4110` and `f06cfb7e` in turn, three times each with no warm-up, on a fresh virtual machine of 32 AMD EPYC cores that ran nothing else.
+These are all the runs. **Three of the six failed**: two of `69cf4110`, and one of `f06cfb7e`. Each had about 58,000 playing viewers at its peak.
+
+```sh
+SEED=9504 UNTIL=400 FAULTS=330 scripts/own-network benchmarks/night/run.sh build/convoy 1
+```
+
+| | `69cf4110` | `f06cfb7e` |
+|---|---|---|
+| The most that the host took of any 10 s, % | 0.1, 5.3, **40.7** | 2.9, 0.2, **42.7** |
+| Violations | 0, **318,027**, **787,006** | 0, 0, **279,510** |
+| Of the order | 0, 970, 0 | 0, 0, 0 |
+| Of the rate | 0, 271,916, 782,942 | 0, 0, 276,549 |
+| Of starts | 0, 1,896, 3,995 | 0, 0, 2,961 |
+| Of resuming | 0, 43,245, 69 | 0, 0, 0 |
+| Refusals | 0, **541**, **4** | 0, 0, 0 |
+| Rewinds | 0, **970**, 0 | 0, 0, 0 |
+| First frame, median, ms | 10.4, 10.9, 13.7 | 10.4, 10.4, 34.8 |
+| First frame, p99, ms | 20.0, 319, 705 | 20.7, 20.0, 618 |
+| First frame, p99.9, ms | 23.2, 4,227, 1,286 | 24.4, 23.0, 1,065 |
+| Save, median, ms | 209, 223, 279 | 210, 210, 251 |
+| Save, p99.9, ms | 602, 7,274, 1,319 | 602, 602, 991 |
+| Median recovery, ms | 348, 342, 1,147 | 399, 373, 868 |
+| Slowest recovery, s | 1.27, 1.36, 4.35 | 1.29, 1.33, 1.94 |
+| Streams per playing viewer | 0.682, 0.660, 0.703 | 0.681, 0.681, 0.711 |
+| Handovers | 2,932, 1,120, 6,607 | 1,491, 1,297, 10,702 |
+| Processor seconds: store | 270, 307, 280 | **329, 321, 326** |
+| Whole cluster | 2,564, 2,846, 3,054 | 2,706, 2,585, 3,751 |
+| The generator's longest delay in reading, ms | 10, **8,526**, 523 | 10, 9, 422 |
+| Seconds spent waiting for the host's processors | 4.7, 76, 1,624 | 43, 5.6, 3,014 |
+
+Both runs of the last pair broke the rate before the first fault, and the host took over 40% of some 10 s in each. That fits [stolen time](bugs/stolen-time-breaks-promises.md), but neither was traced.
+**The second run of `69cf4110` is unexplained.** The host took at most 5.3%, yet the generator read up to 8.5 s late, and 970 viewers went back. The violations that it listed first are from 352 s, just after the replica's death was due.
+The nodes' logs were not kept. Three runs do not show that `f06cfb7e` is free of this.
+
+Only one run of `69cf4110` passed, so the comparison is thin. Against it, the two passing runs of `f06cfb7e` have the same first frames and saves, to about 1 ms.
+**The store takes 19 and 22% more processor time**, the whole cluster 1 and 6% more, and the median recovery is 7 and 15% slower. The store's and the recovery's costs point the same way as at `66916bc9`.
+Changes after `f06cfb7e`, some of them to the edge, were not timed.
