@@ -100,6 +100,8 @@ and fewer of the others run at once. No limit changed.
 
 `Proxy.ViewersSurviveAFrozenEdge/haproxy` failed once in CI, at 183d501c. A start took 723 ms before any fault, the median was 147 ms, and 60 viewers opened 189 connections. The host took up to 21% of the machine's time.
 A test of the bucket probably failed in that run too, as its step ended early. The log that we have does not name it.
+It may have been `test_a_restored_bucket_counts_from_its_new_generation`, which later failed once on idle cores with 503 for 404. It asked the edge as soon as any node had seen the restore,
+but by reading, an edge that last looked at the half-filled bucket rightly cannot tell. The test now waits for its first other answer, which must still be 404.
 
 | Three cores | Runs | Median start | Connections | Passed |
 |---|---|---|---|---|

@@ -90,6 +90,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [seed-4401491](seed-4401491.md) | A start is late when a stream server and then its edge go deaf | not reproduced | One first frame after 683 ms |
 | [seed-6300](seed-6300.md) | On a full server of ten slots, a booked viewer was let go and stalled | fixed, but for a race between two edges | at a full server, one who comes back after over 3 s waits for a slot that is not promised |
 | [seed-719281](seed-719281.md) | Twelve viewers had 7.6% too many frames | partly fixed | The edge that takes over after a long burst makes one gap of up to 920 ms at the socket, 10 s later |
+| [seed-77019221](seed-77019221.md) | With no quorum, victims of a brief cut went on after 3.1 s | open | none |
 | [seek-then-play-starts-late](seek-then-play-starts-late.md) | "Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits | A second request. If Play comes too late to overtake the first, but before its answer, the start takes about 50 ms longer on the model link: 990 ms for 938. |
 | [severed-or-alone](severed-or-alone.md) | A zone cannot tell a cut from the other zones' death | open | time, one refusal, or play that is unsaved until the cut ends |
 | [shared-machine-greets-with-too-many-threads](shared-machine-greets-with-too-many-threads.md) | Edges that share a machine each shook hands on eight threads | partly fixed | An edge that shares its machine with many others uses fewer cores for a burst of handshakes |
@@ -887,6 +888,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [victims-overfill-shared-link](victims-overfill-shared-link.md) | Victims overfill a link that another program uses steadily | fixed | none |
 | [victims-wait-beside-drained-edge](victims-wait-beside-drained-edge.md) | Victims wait for good beside a drained edge that is running and empty | fixed | an edge that was reported as drained can have viewers again, until another edge takes them |
 | [viewer-who-keeps-up-cut-as-slow](viewer-who-keeps-up-cut-as-slow.md) | A viewer who keeps up is detached as `slow_reader` | fixed | none |
+| [voice-tag-ends-in-arrow](voice-tag-ends-in-arrow.md) | A caption's tag that ended in an arrow would end its cue in a browser | fixed | none |
 | [waiting-link-undoes-sign-out](waiting-link-undoes-sign-out.md) | A link that waited for the store undid a Sign out | fixed | none |
 | [watched-again-stays-watched](watched-again-stays-watched.md) | A lecture stayed "Watched" when it was watched again | fixed | [look-up-removes-watched](look-up-removes-watched.md) is open again |
 | [weekly-compaction-never-comes](weekly-compaction-never-comes.md) | In a quiet store an erased id stayed in the files | fixed | speed: a replica compacts the keys that it gives to a new shard, and all its files after a restart that interrupts a purge. Format: the key `\xff/purge` |

@@ -800,7 +800,8 @@ class BucketTest(unittest.TestCase):
         self.store.empty()
         self.store.upload(backup)
         wait_until("advice", lambda: "convoy lectures restored" in " ".join(cluster.json("status")["troubles"]), seconds=20)
-        self.assertEqual(self.status_at_the_edge(), 404)
+        # An edge that last looked while the bucket was being refilled cannot tell yet.
+        self.assertEqual(wait_until("the edge's word", lambda: (status := self.status_at_the_edge()) != 503 and status, seconds=20), 404)
         cluster.run("lectures", "restored")
         self.assertEqual(cluster.json("ingest", self.folder / "a.wav")["id"], 100002)
         self.assertEqual((self.status_at_the_edge(), self.status_at_the_edge(100001)), (200, 404))

@@ -1,5 +1,5 @@
 #include <fmt/ranges.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "simulation/harness/random_run.h"
 
@@ -35,6 +35,13 @@ INSTANTIATE_TEST_SUITE_P(Random, Seeds, ::testing::Range(0U, kShards));
 // Two who returned from an outage of their own took the slot that was promised to another.
 TEST(Simulation, ABookedViewerKeepsTheirSlotOnAServerOfTen) {
   expect_a_good_run(6300, Weather::kTenSlots);
+}
+
+TEST(KnownBug, AVictimsSaveWaitsBehindAnEarlierOneWithNoQuorum) {
+  const RunResult result = run_seed(77019221, Weather::kNoQuorum);
+  EXPECT_THAT(result.problems, ::testing::Not(::testing::IsEmpty()));
+  EXPECT_THAT(result.problems, ::testing::Each(::testing::ContainsRegex(
+                                   R"(no frame for 3\.[01].. s after the failure at 18\.539 s)")));
 }
 
 TEST(Simulation, ASeedAlwaysGivesTheSameRun) {

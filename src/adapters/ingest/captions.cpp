@@ -58,8 +58,9 @@ const regex kBareOrder(
 // This could as well be LaTeX that the list above lacks, as in \SI{3}{\radian}.
 const regex kStyleInSmallLetters(R"(r(?!default$)[a-z].*)");
 const regex kLatexCommand(R"(\\(?![Nnh]\{)[A-Za-z]++\{)");
+// No tag ends in an arrow, at which a browser would end the cue.
 const regex kMarkupOrSign(
-    R"((</?(?:b|i|u|c|v|lang|ruby|rt)(?:\.[\w.-]+)?>|<(?:v|lang)(?:\.[\w.-]+)? [^<>]+>)"
+    R"(((?:</?(?:b|i|u|c|v|lang|ruby|rt)(?:\.[\w.-]+)?|<(?:v|lang)(?:\.[\w.-]+)? [^<>]+)(?<!--)>)"
     R"(|<\d[\d:]+\.\d{3}>|&(?:#\d+|#[xX][0-9A-Fa-f]+);)|(&[A-Za-z0-9]+;)|(</?[BIU]>)|[<>&])");
 
 [[noreturn]] void fail(std::size_t line, std::string_view problem) {

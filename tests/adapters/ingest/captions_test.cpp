@@ -67,6 +67,7 @@ TEST_F(CaptionsTest, FilesAsPeopleSaveThemReadLikeACleanOne) {
 TEST_F(CaptionsTest, TextStaysText) {
   EXPECT_EQ(text_of("if x < 3 && y<b then"), "if x &lt; 3 &amp;&amp; y&lt;b then");
   EXPECT_EQ(text_of("vector<int> A --> B"), "vector&lt;int&gt; A --&gt; B");
+  EXPECT_EQ(text_of("<v A --> B <c.x--> C"), "&lt;v A --&gt; B &lt;c.x--&gt; C");
   EXPECT_EQ(text_of("<v Ana><I>R&amp;D</I> <b>now</b>"), "<v Ana><i>R&amp;D</i> <b>now</b>");
   EXPECT_EQ(text_of("42\n\n00:03.000 --> 00:04.000\nNext"), "42");
   EXPECT_EQ(text_of("One\n\nand its second paragraph"), "One\nand its second paragraph");
