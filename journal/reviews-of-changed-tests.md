@@ -11,6 +11,9 @@ Reviewers (models) who wrote none of them read each. These are their objections 
 | [K68](bugs/K68-upgrade-stops-saving.md), [severed zones](bugs/severed-or-alone.md) and [Watched](bugs/look-up-removes-watched.md) | Each gives a reason to wait, and is neither an attempt nor a proof |
 | `studio.test.ts`'s plot | It failed once, by reading because the teacher's page read the figures between the fifth student's two batches of notes, and one student's change is held back. It now reads them 22 s after that viewing, and expects the same. That wait is a guess, and an open editor's own refresh is no longer tested |
 | The sanitized run | Its limit for a test is 1,800 s, from 900, and one more long simulation runs only in the release build |
+| The audit's early retries | A player's `called` now also covers a handover with no frames, so the audit takes its word for more |
+| The restored bucket's test | The edge may now answer 503 for 20 s before its 404. The reviewer found that justified |
+| A return from HLS | By reading: one that is refused while playing, and is paused within a second, shows no picture and saves nothing until Play |
 | The lockstep model | Its store has no notes, so the comparison with `spin` never meets a replaced place |
 | The search in scripts without spaces | A full stop no longer divides a word |
 

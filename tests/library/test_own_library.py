@@ -275,6 +275,7 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         told = self.cluster.run("lectures", "restored").stderr
         self.assertEqual([str(each) in told for each in (hidden, retitled)], [True, False])
         self.await_status(self.student, retitled, 200)
+        self.await_status(self.teacher, hidden, 200)
         self.assertEqual(self.watch(self.student, hidden).status, 403)
         self.assertTrue(self.edit(hidden, {"release": "now"}).json["confirmed"])
         self.await_status(self.student, hidden, 200)
