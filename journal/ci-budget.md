@@ -86,3 +86,9 @@ Would the timed tests be crowded? Each was run on as many cores as it now gets, 
 | Compiling beside the timed tests | It would crowd them |
 
 The whole then passed in 1,253 s at d3e48222, in a fresh clone on 32 cores (one run). The packages were installed and most of the release build was cached, which saved perhaps three minutes.
+
+## The timed steps apart again
+
+Sharing cores [failed two kinds of test by chance](failures-by-chance.md#a-late-start-behind-haproxy), so the studios and the browsers now each have the machine to themselves.
+With warm caches, in one run each, the unit tests and seeds took 261 s, the clusters, shipping and the bucket 292, the studios 157, and the browsers 287. The clusters, shipping and the bucket together kept under half of the cores busy.
+A fresh machine must also make both builds and run all of `clang-tidy`, so it probably misses the aim of 35 minutes.
