@@ -114,3 +114,12 @@ In CI six suites of the studio were converting beside the real clusters. They no
 
 Three sanitized tests also took over 820 s of the 900 allowed, and passed. That guard against hangs is now 1,800 s there. One of them, the expected failure of a nearly full edge, now runs only in the release build, like its twin.
 We first took it for that twin renamed, which an independent tester (a model) noticed.
+
+## Two unit tests
+
+| Test | Failed | Cause | Change |
+|---|---|---|---|
+| `OwnLibraryTest.KnownBugOneOldLibraryClosesAnothersLecture` | Once in a whole run, and 34 times of 150 on idle cores | An edition's number is up to 17 ms ahead of the clock, and the test needs the other library's closing to be the higher | It waits for the clock to pass that number, and passed 150 of 150 |
+| `ErasureOnDisk.LeavesNoTraceOfAStudentWhosePlacesHadExpired` | 13 times of 1,200 on crowded cores | By reading, its last look met a file that a compaction was deleting, which counts as a trace | It closes the disk before that look, and passed 2,880 of 2,880 |
+
+We found the second by running 2,066 quick tests six times each. Both assert what they did before.

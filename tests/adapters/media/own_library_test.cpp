@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include <future>
+#include <thread>
 
 #include "adapters/media/catalogue.h"
 #include "adapters/media/scratch.h"
@@ -113,6 +114,9 @@ TEST_F(OwnLibraryTest, KnownBugOneOldLibraryClosesAnothersLecture) {
   ASSERT_EQ(publish(2), id);
   make_old(folder);
   make_old(trial);
+  // A number may be some milliseconds ahead of the clock, and the closing's must be the higher.
+  std::this_thread::sleep_until(std::chrono::system_clock::time_point(
+      std::chrono::nanoseconds(folder.describe(id).edition.number)));
   hide(trial);
   CatalogueScanner scanner(folder);
   ASSERT_TRUE(scanner.scan()->find(id));

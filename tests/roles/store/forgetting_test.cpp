@@ -514,11 +514,13 @@ class ErasureOnDisk : public RocksDiskTest {
       }
     });
   }
+  // It then closes the disk, so that no compaction deletes a file as it is being read.
   void await_purge() {
     for (const Time end = net::EventLoop::now() + 20s;
          files_name_the_student() && net::EventLoop::now() < end;) {
       await<bool>([&](auto done) { disk->forget_changes(~0ULL, done); });
     }
+    disk.reset();
   }
 
   const std::string saved = packed({std::string(kName), 7}, saved_at(50, 1000));
