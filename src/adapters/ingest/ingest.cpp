@@ -89,6 +89,7 @@ class Changes {
       lecture.recording = *recording_;
       lecture.chapters = chapters_;
       lecture.trim = {};
+      for (CaptionTrack& track : lecture.captions) track.untrimmed_file.clear();
       std::erase(lecture.sources, digest_);
       lecture.sources.push_back(digest_);
     }
@@ -113,8 +114,9 @@ class Changes {
         *old = track;
       }
     }
-    if (!cues_.empty()) check_room_for_captions(lecture, storage_, draft_);
-    if (recording_ || !cues_.empty()) fit_captions_to_trim(lecture, storage_, draft_);
+    if (cues_.empty()) return;
+    check_room_for_captions(lecture, storage_, draft_);
+    fit_captions_to_trim(lecture, storage_, draft_);
   }
 
   bool has_language(const std::string& language) const {
@@ -231,7 +233,8 @@ Ingested amend(const Storage& storage, LectureId id, const IngestRequest& reques
   if (progress && !request.file.empty()) progress(1);
   if (old.trimmed() && !request.file.empty()) {
     changes.warnings().push_back(
-        "its trim went with the old recording, so students get all of the new one");
+        "its trim went with the old recording, and so did any captions that it hid; students get "
+        "all of the new one");
   }
   if (!old.chapters.empty() && lecture.chapters.empty()) {
     changes.warnings().push_back("its chapters went with the old recording, and the file has none");

@@ -5,6 +5,7 @@
 #include "adapters/ingest/export.h"
 #include "adapters/ingest/fixture.h"
 #include "adapters/ingest/text.h"
+#include "adapters/ingest/trimmed_captions.h"
 
 namespace convoy::media {
 namespace {
@@ -391,6 +392,28 @@ TEST_F(CaptionsTest, CuesThatNeverShowAreReported) {
   // An editor's timecode often starts at one hour.
   write_file(scratch / "late.srt", "1\n01:00:01,000 --> 01:00:02,000\nLate\n");
   expect_refusal({.file = ordinary("a.mp4"), .captions = {{scratch / "late.srt"}}}, "never show");
+}
+
+TEST_F(CaptionsTest, WordsThatATrimHidesGoWithTheOldRecording) {
+  write_file(scratch / "a.vtt",
+             "00:00.500 --> 00:01.000\nPublic\n\n00:03.000 --> 00:04.000\nPrivate\n");
+  const LectureId id = add(make("a.wav", "-f lavfi -i sine=d=5")).id;
+  amend(folder, id, {.captions = {{scratch / "a.vtt", "en"}}});
+  {
+    const Storage::Draft draft(folder);
+    folder.change(id, draft, [&](Lecture& lecture) {
+      lecture.trim = {0, 2 * kFramesPerSecond};
+      fit_captions_to_trim(lecture, folder, draft);
+    });
+  }
+  const Ingested replaced =
+      amend(folder, id, {.file = make("b.wav", "-f lavfi -i sine=f=300:d=5")});
+  EXPECT_THAT(replaced.warnings, ::testing::Contains(HasSubstr("captions that it hid")));
+  const auto words = [&] { return folder.read(id, folder.describe(id).captions.at(0).file); };
+  EXPECT_EQ(words(), "WEBVTT\n\n00:00:00.500 --> 00:00:01.000\nPublic\n");
+  // Any edit of captions fits every track anew.
+  amend(folder, id, {.captions = {{scratch / "a.vtt", "es"}}});
+  EXPECT_EQ(words(), "WEBVTT\n\n00:00:00.500 --> 00:00:01.000\nPublic\n");
 }
 
 TEST_F(CaptionsTest, ALectureIsEditedAndReplacedUnderItsId) {
