@@ -154,6 +154,9 @@ export class Client {
       this.unanswered.delete(key);
       return changed;
     } catch (error) {
+      // A change came between the look and the edit. Another look tells whether it was to this part.
+      if (facet && isRefusal(error, "conflict") && (await this.hasMovedOn(old)))
+        return this.edit(seen, edit, facet);
       if (isRefusal(error, "unavailable")) this.unanswered.set(key, [...unanswered, { old, body }]);
       throw error;
     }
@@ -169,12 +172,10 @@ export class Client {
     const key = `${seen.id} ${language}`;
     const versionIn = (lecture: Lecture): string | undefined =>
       lecture.caption_versions?.[language];
-    const now = JSON.parse(await this.ask("GET", `studio/lectures/${seen.id}`)) as Lecture;
-    // A studio of 0.5.0 gives no versions, so only the revision can tell.
+    const now = await this.latest(seen);
     const untouched =
-      now.caption_versions !== undefined &&
-      (versionIn(now) === versionIn(seen) ||
-        (this.ownCaptions.has(key) && versionIn(now) === this.ownCaptions.get(key)));
+      versionIn(now) === versionIn(seen) ||
+      (this.ownCaptions.has(key) && versionIn(now) === this.ownCaptions.get(key));
     const old = untouched ? now : this.afterOwnChanges(seen);
     const changed = await this.change(
       file ? "PUT" : "DELETE",
@@ -189,13 +190,21 @@ export class Client {
     return changed;
   }
 
+  private async latest({ id }: Lecture): Promise<Lecture> {
+    return JSON.parse(await this.ask("GET", `studio/lectures/${id}`)) as Lecture;
+  }
+
+  private async hasMovedOn(old: Lecture): Promise<boolean> {
+    return (await this.latest(old)).revision !== old.revision;
+  }
+
   private async stillHaving(
     facet: Facet,
     seen: Lecture,
     unanswered: Attempt[] = [],
   ): Promise<Lecture> {
     const path = `studio/lectures/${seen.id}`;
-    const now = JSON.parse(await this.ask("GET", path)) as Lecture;
+    const now = await this.latest(seen);
     if (JSON.stringify(facet(now)) === JSON.stringify(facet(seen))) return now;
     // With a past revision an edit changes nothing, and succeeds only if the lecture is as it asks.
     for (const { old, body } of unanswered.filter(({ old }) => old.revision !== now.revision)) {

@@ -90,6 +90,8 @@ export class Editor {
   private forms!: Forms;
   /** By language, the lecture in which a track was first shown, as its row shows no replacement. */
   private trackBases = new Map<string, Lecture>();
+  /** Caption files whose change is under way. */
+  private readonly sentFiles = new Set<File | undefined>();
   private readonly figures: Figures;
   private readonly preview: Preview;
 
@@ -117,17 +119,20 @@ export class Editor {
       field("chapters").focus();
     };
     part("#untrim").onclick = () => this.trim(null);
-    part("#remove").onclick = () => this.leave({ removed: true }, WORDS.removedNow);
+    part("#remove").onclick = () =>
+      this.askIfUnsaved(() => this.leave({ removed: true }, WORDS.removedNow));
     part("#unlink").onclick = () =>
       askFirst(WORDS.borrowedHint, WORDS.unlink, () =>
-        this.leave({ unlink: true }, WORDS.unlinked),
+        this.askIfUnsaved(() => this.leave({ unlink: true }, WORDS.unlinked)),
       );
-    part("#back").onclick = () =>
-      this.unsaved ? askFirst(WORDS.unsaved, WORDS.leaveUnsaved, () => this.close()) : this.close();
+    part("#back").onclick = () => this.askIfUnsaved(() => this.close());
   }
 
   get unsaved(): boolean {
-    return !part("#editor").hidden && Object.values(this.forms).some((form) => form.unsaved);
+    if (part("#editor").hidden) return false;
+    const file = field("captions").files![0];
+    if (file && !this.sentFiles.has(file)) return true;
+    return Object.values(this.forms).some((form) => form.unsaved);
   }
 
   open(listed: Lecture): void {
@@ -159,6 +164,11 @@ export class Editor {
     this.take(changed);
     for (const form of Object.values(this.forms)) form.offer(changed);
     if (changed.recording !== shown.recording) this.showRecording();
+  }
+
+  private askIfUnsaved(leave: () => void): void {
+    if (this.unsaved) askFirst(WORDS.unsaved, WORDS.leaveUnsaved, leave);
+    else leave();
   }
 
   private close(): void {
@@ -258,6 +268,7 @@ export class Editor {
       if (field("captions").files![0] === file) field("captions").value = "";
       return changed;
     };
+    this.sentFiles.add(file);
     this.page.act(async () => {
       try {
         const changed = await this.preview.showing(
@@ -274,6 +285,8 @@ export class Editor {
       } catch (error) {
         if (!ifTaken || !(error instanceof Refusal) || error.code !== "has_captions") throw error;
         return ifTaken(error.detail);
+      } finally {
+        this.sentFiles.delete(file);
       }
     }, this.lecture.title);
   }

@@ -37,6 +37,12 @@ function stateOf({ choice, upload }: Row): [text: string, share?: number] {
   return [interrupted ? WORDS.interrupted : WORDS.uploading(percent(share)), share];
 }
 
+/** None where nothing is lost that this page cannot send again. */
+function questionBeforeDiscarding({ choice, upload }: Row, name: string): string | undefined {
+  if (upload && converts(upload)) return WORDS.deleteUpload(name);
+  return !choice && upload?.state === "receiving" ? WORDS.deleteUnfinished(name) : undefined;
+}
+
 /** The course's uploads, from this page or any other, until they are lectures. */
 export class UploadList {
   private readonly choices = new Set<Choice>();
@@ -176,10 +182,9 @@ export class UploadList {
       part(".discard", element),
       over ? WORDS.dismiss : failed ? WORDS.discard : WORDS.cancel,
     );
+    const question = questionBeforeDiscarding(row, name);
     part(".discard", element).onclick = () =>
-      upload && converts(upload)
-        ? askFirst(WORDS.deleteUpload(name), WORDS.discard, discard)
-        : discard();
+      question ? askFirst(question, WORDS.discard, discard) : discard();
   }
 
   private ask(method: string, { choice, upload }: Row): void {

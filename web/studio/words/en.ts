@@ -19,7 +19,10 @@ export const en = {
   deleteUpload: (name: string) => `“${name}” is fully uploaded. Delete it? This cannot be undone.`,
   uploading: (percent: number) => `Uploading: ${percent}%. Keep this page open.`,
   interrupted: "The connection is lost. The upload goes on when it is back.",
-  unfinished: "Not fully uploaded. Choose the same file again to go on from here.",
+  unfinished:
+    "Not fully uploaded. Somebody may still be sending it. If it is yours and has stopped, choose the same file again to go on from here.",
+  deleteUnfinished: (name: string) =>
+    `“${name}” was begun on another page, where somebody may still be sending it. Delete what has arrived? This cannot be undone.`,
   waiting: "Uploaded, and waiting its turn. You can close this page.",
   converting: (percent: number) => `Preparing the video: ${percent}%. You can close this page.`,
   done: "Ready, but please check this:",

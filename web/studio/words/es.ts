@@ -24,7 +24,9 @@ export const es: Words = {
   uploading: (percent: number) => `Subiendo: ${percent} %. Mantén abierta esta página.`,
   interrupted: "Se ha perdido la conexión. La subida continuará cuando vuelva.",
   unfinished:
-    "La subida está incompleta. Elige de nuevo el mismo archivo para continuar desde aquí.",
+    "La subida está incompleta. Puede que alguien siga enviándola. Si es tuya y se ha detenido, elige de nuevo el mismo archivo para continuar desde aquí.",
+  deleteUnfinished: (name: string) =>
+    `La subida de «${name}» empezó en otra página, y puede que alguien siga enviándola. ¿Eliminar lo que ha llegado? No se puede deshacer.`,
   waiting: "Subida y esperando su turno. Puedes cerrar esta página.",
   converting: (percent: number) => `Preparando el vídeo: ${percent} %. Puedes cerrar esta página.`,
   done: "Lista, pero revisa esto:",

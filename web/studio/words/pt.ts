@@ -23,7 +23,10 @@ export const pt: Words = {
     `O envio de “${name}” já terminou. Excluir a gravação? Não é possível desfazer.`,
   uploading: (percent: number) => `Enviando: ${percent}%. Mantenha esta página aberta.`,
   interrupted: "A conexão caiu. O envio continua quando ela voltar.",
-  unfinished: "O envio está incompleto. Escolha o mesmo arquivo de novo para continuar daqui.",
+  unfinished:
+    "O envio está incompleto. Alguém ainda pode estar enviando. Se for seu e tiver parado, escolha o mesmo arquivo de novo para continuar daqui.",
+  deleteUnfinished: (name: string) =>
+    `O envio de “${name}” começou em outra página, e alguém ainda pode estar enviando. Excluir o que já chegou? Não é possível desfazer.`,
   waiting: "Enviada e aguardando a vez. Você pode fechar esta página.",
   converting: (percent: number) => `Preparando o vídeo: ${percent}%. Você pode fechar esta página.`,
   done: "Pronta, mas confira isto:",

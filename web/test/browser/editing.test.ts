@@ -324,6 +324,38 @@ test("what is typed outlasts another form's save, and is left only after a quest
   await press(page, BACK, "Upload recordings");
 });
 
+test("Remove asks about typed text, and leaving about a chosen caption file", async (t) => {
+  const course = await courseWith("Draft");
+  const page = await manage(t, course);
+  await edit(page, "Draft");
+  await type(page, "chapters", "0:02 Typed");
+  await press(page, "Remove lecture", "are not saved");
+  await press(page, "Cancel");
+  assert.equal(await page.inputValue("[name=chapters]"), "0:02 Typed");
+  await press(page, "Save chapters", "Saved.");
+  assert.equal((await overviewOf(course)).removed.length, 0);
+
+  const file = { name: "a.srt", mimeType: "text/plain", buffer: Buffer.from("Words") };
+  await page.setInputFiles("[name=captions]", file);
+  await press(page, BACK, "are not saved");
+  await press(page, "Leave without saving", "Upload recordings");
+});
+
+test("two teachers who save different parts at one instant both keep theirs", async (t) => {
+  const course = await courseWith("Nets");
+  const [ada, tom] = [await manage(t, course, "ada"), await manage(t, course, "tom")];
+  for (const page of [ada, tom]) await edit(page, "Nets");
+  const release = await holdUp(ada, "PATCH");
+  await type(ada, "title", "Networks");
+  await Promise.all([ada.waitForRequest((each) => each.method() === "PATCH"), press(ada, "Save")]);
+  await type(tom, "chapters", "0:04 Links");
+  await press(tom, "Save chapters", "Saved.");
+  release();
+  await ada.getByText("Saved.").filter({ visible: true }).first().waitFor();
+  const { title, chapters } = await lectureOf(course);
+  assert.deepEqual([title, chapters.map((each) => each.title)], ["Networks", ["Links"]]);
+});
+
 test("the preview has the chapters and captions that were just saved", async (t) => {
   const page = await manage(t, await courseWith("Seen"));
   const player = page.locator("convoy-player");

@@ -98,6 +98,19 @@ for (const [when, method, size] of [
   });
 }
 
+test("an upload from another page is deleted only after a question", async (t) => {
+  const course = await courseWith();
+  await abandon(course, "week.mp4", Buffer.alloc(1000), 200);
+  const page = await manage(t, course);
+  const row = page.locator("#uploads li", { hasText: "Somebody may still be sending it" });
+  await row.locator(".discard").click();
+  await page.getByText("Delete what has arrived?").waitFor();
+  assert.equal((await overviewOf(course)).uploads.length, 1);
+  await press(page, "Delete");
+  await row.waitFor({ state: "detached" });
+  assert.deepEqual((await overviewOf(course)).uploads, []);
+});
+
 test("a refused file keeps its row until that is dismissed", async (t) => {
   const page = await manage(t, await courseWith());
   const good = await readFile(await record());
