@@ -78,6 +78,8 @@ class Cluster:
             words = [str(self.convoy), role, f"--name={name}", f"--config={self.config}"]
             words += [f"--listen={self.hosts[name]}:{PORT}"]
             self.spawn(name, words + [f"--data={name}"] * (role == "store"))
+        if role == "store":
+            self.command("positions", "found")
         seconds_until(lambda: all(map(self.is_ready, reversed(names))))
 
     def is_ready(self, name: str) -> bool:

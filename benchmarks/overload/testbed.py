@@ -115,6 +115,7 @@ class Testbed:
             return {}
 
     def await_ready(self) -> None:
+        run(f"{self.program} positions found --config {self.config}")
         deadline = time.monotonic() + 30
         while not all(self.stats(node).get("ready") for node in self.hosts):
             if time.monotonic() > deadline:

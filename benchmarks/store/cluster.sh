@@ -53,6 +53,7 @@ start_store() {
   } >"$CONVOY_CONFIG"
   "$build/convoy" keys create >/dev/null
   for ((node = 0; node < replicas * shards; node++)); do start_node $node; done
+  "$build/convoy" positions found >/dev/null
   for ((node = 0; node < replicas * shards; node++)); do await_serving $node; done
 }
 

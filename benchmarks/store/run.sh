@@ -137,6 +137,7 @@ disaster() {
   timed backup "$convoy" positions backup "$folder/backup"
   for node in 0 1 2 3 4; do kill_node $node && rm -r "$folder/data-$node"; done
   for node in 0 1 2 3 4; do start_node $node; done
+  "$convoy" positions found >/dev/null
   await_whole
   timed restore "$convoy" positions restore "$folder/backup"
 }

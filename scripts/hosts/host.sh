@@ -7,6 +7,7 @@
 #   host.sh fault HOST OUTPUT KIND NODE [TIME] kills or freezes what it has of a node or zone, and notes it
 #   host.sh wait HOST OUTPUT                   returns when its parts of the load have ended
 #   host.sh stop HOST OUTPUT                   kills all that it started, and compresses OUTPUT
+#   host.sh convoy positions found             founds the store, once all hosts have started with new DATA
 #   host.sh ready                              returns when the whole cluster is ready
 #   host.sh busiest ROLE                       prints the role's busiest node and its host, or the busiest zone
 #   host.sh convoy ARGUMENT...                 runs any command against the cluster

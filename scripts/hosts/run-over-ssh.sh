@@ -54,6 +54,7 @@ collect() {
 everywhere copy_bundle
 trap 'everywhere collect' EXIT
 everywhere share start "$remote/data"
+on "${hosts[0]}" "$remote/host.sh" convoy positions found >&2
 on "${hosts[0]}" "$remote/host.sh" ready >&2
 start=$((EPOCHSECONDS + 10 + $(wc -l <"$bundle/trace.csv") / 500000))
 everywhere share load "$start" --fresh-store "${load_flags[@]}"

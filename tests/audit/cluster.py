@@ -61,6 +61,7 @@ class Cluster:
         }
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.down: set[str] = set()
+        self.founded = False
         self.environments: dict[str, dict[str, str]] = {}
         self.config.write_text(self.settings())
         (folder / "library").mkdir()
@@ -162,6 +163,14 @@ class Cluster:
                     command, stdout=log, stderr=log, group=group, env=self.environments.get(node)
                 )
             self.down.discard(node)
+        if not self.founded and set(self.roles["store"]) - set(self.spares) <= set(self.processes):
+            self.found_store()
+
+    def found_store(self) -> None:
+        """Releases up to 0.6.0 have no such command, and found one unasked."""
+        self.founded = True
+        if " found " in self.operate("positions", "--help"):
+            self.operate("positions", "found")
 
     def await_ready(self, *nodes: str) -> None:
         deadline = time.monotonic() + 30

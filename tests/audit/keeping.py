@@ -52,6 +52,7 @@ def restore_after_a_disaster(stage: Stage) -> None:
     for node in cluster.roles["store"]:
         cluster.swap_disk(node, None)
     cluster.start(*cluster.roles["store"])
+    cluster.found_store()
     cluster.await_ready(*cluster.nodes)
     require_position(cluster, "looked", 0)
     save(cluster, "later", 50000)

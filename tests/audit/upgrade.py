@@ -94,6 +94,7 @@ def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
     for node in stores:
         cluster.swap_disk(node, None)
     cluster.start(*stores)
+    cluster.found_store()
     cluster.await_ready(*stores)
     operate(cluster, "restore", cluster.folder / "lost.backup")
     operate(cluster, "add-shard", *map(address_of, stores[3:]))

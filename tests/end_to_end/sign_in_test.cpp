@@ -88,6 +88,7 @@ class SignIns : public ClusterTest {
       cluster_.stop(name);
       if (with_disks) std::filesystem::remove_all(cluster_.config().nodes.at(name).data);
     }
+    if (with_disks && std::string_view(role) == "store") cluster_.begin_new_store();
   }
 };
 

@@ -175,6 +175,7 @@ TEST_F(StoreCommands, ABackupRestoresIntoAnEmptyStore) {
   const std::string backup = folder_.path() / "positions.backup";
   operate({"positions", "backup", backup});
   for (const std::string& name : cluster_.probe().names("store")) destroy(name);
+  cluster_.begin_new_store();
   cluster_.start_all();
   ASSERT_EQ(resume({{"student1", 0}}).at("student1"), 0);
 
@@ -200,6 +201,7 @@ TEST_F(StoreCommands, AnOutdatedCopyOfTheLedgerIsRefusedUntilItsOwnStoreHasMende
   operate({"positions", "backup", in("tuesday"), "--ledger", in("second")});
 
   for (const std::string& name : cluster_.probe().names("store")) destroy(name);
+  cluster_.begin_new_store();
   cluster_.start_all();
   operate({"positions", "backup", in("empty"), "--ledger", in("third")});
   EXPECT_EQ(restore("empty", "third").exit_code, 0);
@@ -256,6 +258,7 @@ TEST_F(StoreCommands, ALaterStoreThatLostAnErasureDoesNotVouchForAnOutdatedLedge
   const std::vector<std::string> replicas = cluster_.probe().names("store");
   operate({"positions", "backup", in("monday"), "--ledger", in("kept")});
   for (const std::string& name : replicas) destroy(name);
+  cluster_.begin_new_store();
   cluster_.start_all();
   operate({"positions", "restore", in("monday"), "--ledger", in("kept")});
   for (const char* copy : {"second", "third"}) fs::copy(in("kept"), in(copy));
@@ -394,6 +397,7 @@ TEST_F(StoreCommands, ABackupWithNoIssuerStaysApartFromThePlatformThatANewStoreM
   const std::vector<std::string> edges = nodes_with_role(cluster_.config(), "edge");
   for (const std::string& edge : edges) cluster_.inject(edge, SIGKILL);
   for (const std::string& name : nodes_with_role(cluster_.config(), "store")) destroy(name);
+  cluster_.begin_new_store();
   cluster_.start_all();
   const Positions no_place{{"17", 0}};
   ASSERT_EQ(resume(no_place), no_place);
@@ -423,6 +427,7 @@ TEST_F(StoreCommands, AnErasureBeforeAnyEdgeHasStartedStaysWithItsOwnPlatform) {
     cluster_.inject(edge, SIGKILL);
   for (const std::string& name : stores) destroy(name);
   cluster_.launch(stores);
+  operate({"positions", "found"});
   const auto unsure = convoy({"positions", "--config", cluster_.config_file(), "erase", "17"});
   EXPECT_EQ(unsure.exit_code, 2) << "the config may only lack its [platform]";
   EXPECT_THAT(unsure.errors, ::testing::HasSubstr("or --issuer none"));
@@ -442,6 +447,7 @@ TEST_F(StoreCommands, ARestoreKeepsWhatWasSavedSinceTheDisaster) {
   const std::string backup = folder_.path() / "positions.backup";
   operate({"positions", "backup", backup});
   for (const std::string& name : cluster_.probe().names("store")) destroy(name);
+  cluster_.begin_new_store();
   cluster_.start_all();
   save({{"ana", 50'000}});
 

@@ -109,6 +109,8 @@ void cluster(std::string_view input) {
     const store::ReplicaSettings settings{address, store::first_layout({shard})};
     node.serve(replicas.emplace_back(node, disks.emplace_back(node.host, world.random()), settings,
                                      replicas.size()));
+    replicas.back().allow_founding(kNever);
+    replicas.back().allow_empty_start(kNever);
   }
 
   testing::SimulatedEtcd etcd(world);

@@ -55,6 +55,7 @@ systemctl start etcd
 echo "A node keeps trying until its folder is there, outside the state directory."
 eventually restarted_often
 install -d -o convoy -g convoy /srv/positions
+eventually convoy positions found
 eventually convoy stats
 convoy status
 

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "app/cli/config_option.h"
+#include "roles/store/founding.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/status_report.h"
 
@@ -23,6 +24,12 @@ Session::Command show_status(Session& session, bool json) {
   std::cout << (json ? status.dump() + '\n' : format_status(status));
   if (!status["available"]) throw std::runtime_error("the store lacks a quorum");
   co_return "";
+}
+
+std::string found_new(Console& console) {
+  std::random_device device;
+  return console.run(
+      found_store(console.session(), std::uniform_int_distribution<std::uint64_t>(1)(device)));
 }
 
 std::string carry_out(Console& console, const LayoutChange& change) {
@@ -57,6 +64,7 @@ LayoutAction add_layout_commands(CLI::App& app) {
   auto* status =
       app.add_subcommand("status", "Show each replica's state, and what each shard can outlast");
   status->add_flag("--json", options->json, "Print one JSON object");
+  auto* found = app.add_subcommand("found", "Begin an empty store on the nodes of store.shards");
   auto* replace = app.add_subcommand("replace", "Give a replica's place to a new store node");
   replace->add_option("old", options->replacement.leaving)->required()->check(address);
   replace->add_option("new", options->replacement.joining)->required()->check(address);
@@ -84,6 +92,7 @@ LayoutAction add_layout_commands(CLI::App& app) {
   return [=](Console& console) {
     console.session().ignores_zones = options->ignore_zones;
     return *status    ? console.run(show_status(console.session(), options->json))
+           : *found   ? found_new(console)
            : *replace ? reshape(console, options->replacement)
            : *grow    ? reshape(console, options->growth)
            : *add     ? reshape(console, options->shard)

@@ -188,8 +188,9 @@ Roll::Roll(const Layout& layout, const Shard& shard, const Caller::Replies& repl
     sound[index] = serving[index] && status->files_checked();
     any_served = any_served || status->disk_has_served();
   }
-  const bool all_present = present.count() == shard.size();
-  stuck = !is_quorum(shard, serving) && (any_served || !all_present);
+  const bool begins_unaided =
+      layout.joining == shard && !any_served && present.count() == shard.size();
+  stuck = !is_quorum(shard, serving) && !begins_unaided;
   for (std::size_t index = 0; index < shard.size(); ++index) {
     const bool may_begin = sources[index] || (voters_of(shard) & ~present).none();
     if (!present[index] || serving[index] || !may_begin) continue;

@@ -21,8 +21,8 @@ constexpr Slot kSlotsPerPiece = kSlots / 8;
 }  // namespace
 
 const char* name_of(Phase phase) {
-  constexpr std::array kNames{"seeking the layout", "spare", "catching up", "serving",
-                              "disk failed"};
+  constexpr std::array kNames{"empty, awaits its store or `convoy positions found`", "spare",
+                              "catching up", "serving", "disk failed"};
   return kNames.at(static_cast<std::size_t>(phase));
 }
 
@@ -253,8 +253,9 @@ void Replica::catch_up(Time now, Seat own) {
   const Seats level = peers_where(&Follower::level);
   const Seats serving = peers_where(&Follower::level_with_serving);
   const Seats empty = peers_where(&Follower::peer_never_served);
-  // A founding: no member has ever served.
-  if (empty.count() == shard.size() - 1 || planted(Bug::kCopyEmptyPeers)) {
+  // Where no member has ever served, all the disks may be missing, unless it has no keys yet.
+  const bool may_start_empty = layout().is_joining(own) || now < may_start_empty_until_;
+  if ((empty.count() == shard.size() - 1 && may_start_empty) || planted(Bug::kCopyEmptyPeers)) {
     keeper_.vouch_for(member_);
   }
   const Seats excused = keeper_.is_source_as(member_) ? peers_where(&Follower::is_refused) : empty;
@@ -266,6 +267,11 @@ void Replica::catch_up(Time now, Seat own) {
                       (awaited.none() && has_every_vote && unheard_newcomers(own).empty());
   if (!enough && now >= next_complaint_) {
     next_complaint_ = now + kComplaintPeriod;
+    if (empty.count() == shard.size() - 1) {
+      spdlog::warn(
+          "store: every disk of this shard is empty: bring them back, or run `convoy positions "
+          "accept-loss`");
+    }
     if (const std::vector<Address> unheard = unheard_newcomers(own); !unheard.empty()) {
       spdlog::warn("store: by store.shards this shard may have grown, so it waits for one of {}",
                    fmt::join(unheard, ", "));
@@ -362,8 +368,7 @@ void Replica::look_for_members(Time now, Seat own) {
     }
   }
   for (const Address& address : unheard_newcomers(own)) caller_.probe(now, address);
-  // Replaced nodes that return empty would found another store, where old configs look for this
-  // one.
+  // Replaced nodes that return empty become spares, and so lead old configs to this store.
   for (const Member& member : layout().shard_of(own)) {
     const Address& retired = member.replaced;
     if (!retired.empty() && !layout().seat_of(retired) && caller_.seen(retired).link == 0)

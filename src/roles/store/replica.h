@@ -17,7 +17,7 @@ namespace convoy::store {
 
 struct ReplicaSettings {
   Address self;
-  // Founds the store if all its nodes are new. Otherwise it only names nodes to ask.
+  // That of a store which the operator founds. Otherwise it only names nodes to ask.
   Layout first_layout;
   PullSettings pull;
   RetentionSettings retention;
@@ -37,6 +37,10 @@ class Replica final : public LinkHandler, public Actor {
   ReplicaStats stats() const;
   // The process will end in a second or so. In a shard of three it stops voting at once.
   void prepare_to_stop(Time now);
+  // An empty disk may stand in for one that is missing, so these two need the operator's word: to
+  // make a store, and to serve in a shard of which no disk has ever served.
+  void allow_founding(Time until) { may_found_until_ = until; }
+  void allow_empty_start(Time until) { may_start_empty_until_ = until; }
 
   Time poll(Time now) override;
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
@@ -107,6 +111,7 @@ class Replica final : public LinkHandler, public Actor {
 
   // Finding a store with a new disk, and leaving one: replica_joining.cpp.
   void hear_of(Time now, const Layout& layout);
+  void hear_founding(Time now, const Ticket& ticket, std::uint64_t run);
   Task<> seek_layout(Time now);
   void join_store(Time now);
   Task<> empty_once_succeeded(Time now);
@@ -154,6 +159,11 @@ class Replica final : public LinkHandler, public Actor {
   Slot next_sweep_ = 0;
   Task<> seeking_;  // A layout, or its successor.
   int rounds_all_new_ = 0;
+  Time may_found_until_ = Time::min();
+  Time may_start_empty_until_ = Time::min();
+  std::uint64_t founding_run_ = 0;  // Of the command that last gave its word.
+  std::uint64_t founded_by_ = 0;
+  std::string hindrance_;
   std::size_t merging_bytes_ = 0;
   Scans scans_;  // Oldest first.
   Time next_contact_{};

@@ -3,6 +3,7 @@
 #include "base/core/complaints.h"
 #include "roles/store/layout_plans.h"
 #include "roles/store/replica.h"
+#include "roles/store/status_report.h"
 #include "roles/store/zone_spread.h"
 
 namespace convoy::store {
@@ -10,6 +11,8 @@ namespace {
 
 // Time for any replica of an earlier store to find a node, as it looks for one in every period.
 constexpr int kRoundsBeforeFounding = 4;
+// The word of a command that has ended must not found a store later.
+constexpr Duration kLifeOfAWord = 2s;
 
 std::vector<Address> others_in_config(const ReplicaSettings& settings) {
   std::vector<Address> others = settings.first_layout.addresses();
@@ -42,9 +45,16 @@ void Replica::join_store(Time now) {
   if (confirmed) keeper_.adopt(*chosen);
 }
 
+void Replica::hear_founding(Time now, const Ticket& ticket, std::uint64_t run) {
+  if (can_honour(ticket)) allow_empty_start(now + kLifeOfAWord);
+  if (!keeper_.is_new() || ticket.layout_number != 0) return;
+  allow_founding(now + kLifeOfAWord);
+  founding_run_ = run;
+}
+
 // A node that has a layout sends it with its answer. If every node of the config is new and has the
-// same config, the first of them founds a store. Its name is random, so that nothing which is left
-// of an earlier store at these addresses is taken for part of it.
+// same config, the first of them founds a store on the operator's word. Its name is random, so that
+// nothing which is left of an earlier store at these addresses is taken for part of it.
 Task<> Replica::seek_layout(Time now) {
   if (next_complaint_ == kNever) next_complaint_ = now + kComplaintPeriod;
   std::vector<Address> missing = others_in_config(settings_);
@@ -62,17 +72,22 @@ Task<> Replica::seek_layout(Time now) {
   const std::string flaw = count_zones(settings_.first_layout, replies) >= 3
                                ? check_spread({}, settings_.first_layout, replies)
                                : "";
-  if (founder && flaw.empty() && rounds_all_new_ > kRoundsBeforeFounding) {
+  if (founder && flaw.empty() && rounds_all_new_ > kRoundsBeforeFounding &&
+      now < may_found_until_) {
     Layout founded = settings_.first_layout;
     founded.store = random_();
-    keeper_.adopt(founded);
+    founded_by_ = founding_run_;
+    co_return keeper_.adopt(founded);
   }
-  if ((missing.empty() && flaw.empty()) || now < next_complaint_) co_return;
+  hindrance_ = flaw.empty() ? "" : fmt::format("waiting for another store.shards, as {}", flaw);
+  if (!missing.empty()) {
+    hindrance_ = fmt::format("waiting for these to run with the same store.shards: {}",
+                             fmt::join(missing, ", "));
+  }
+  if (now < next_complaint_) co_return;
   next_complaint_ = now + kComplaintPeriod;
-  if (missing.empty())
-    co_return spdlog::error("store: not founded, as {}: mend store.shards", flaw);
-  spdlog::warn("store: no layout yet; waiting for these to run with the same store.shards: {}",
-               fmt::join(missing, ", "));
+  spdlog::warn("store: this disk is empty, and no store is in reach. {}", kAdviceWithNoStore);
+  if (!hindrance_.empty()) spdlog::warn("store: {}", hindrance_);
 }
 
 // No erasure reaches a node that was replaced, so it keeps no student. If its successor has gone

@@ -52,6 +52,9 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
     case pb::Request::kVouch:
       if (can_honour(ticket) && request.vouch() == incarnation_) keeper_.vouch_for(member_);
       return report_status(ticket);
+    case pb::Request::kFound:
+      hear_founding(now, ticket, request.found());
+      return report_status(ticket);
     case pb::Request::BODY_NOT_SET:
       return report_status(ticket);
   }
@@ -220,7 +223,9 @@ void Replica::report_status(const Ticket& ticket) {
   status.set_zone(settings_.zone);
   if (keeper_.is_new() && !offers_.heard_of_any()) {
     status.set_configured_shards(settings_.first_layout.store);
+    status.set_hindrance(hindrance_);
   }
+  status.set_founded_by(founded_by_);
   status.set_disk_has_served(seat_ ? keeper_.has_served_as(member_) : keeper_.has_served());
   status.set_is_source(seat_ && keeper_.is_source_as(member_));
   status.set_files_checked(seat_ && files_checked_);

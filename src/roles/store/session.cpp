@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "roles/store/status_report.h"
+
 namespace convoy::store {
 namespace {
 constexpr Duration kPatience = 1s;
@@ -75,8 +77,10 @@ void Session::end(bool success, std::string message) {
 Time Session::poll(Time at) {
   now = at;
   if (now >= stall_deadline_) {
-    end(false, fmt::format("gave up after {:.0f} s without progress while {}",
-                           to_seconds(kStallLimit), activity_));
+    const bool no_store = !layout_.known() && !client_.layout().known();
+    end(false,
+        fmt::format("gave up after {:.0f} s without progress while {}{}", to_seconds(kStallLimit),
+                    activity_, no_store ? fmt::format(". {}", kAdviceWithNoStore) : ""));
   }
   if (layout_.known() && client_.layout().store != layout_.store) {
     end(false, "another store has taken the place of the one that this command began with");

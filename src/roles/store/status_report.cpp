@@ -94,6 +94,7 @@ std::string format_status(const Json& status) {
   for (const Json& health : status["health"]) {
     text += fmt::format("Shard {} {}\n", ++number, health["advice"].get<std::string>());
   }
+  if (status["shards"].empty()) text += fmt::format("No store is known. {}.\n", kAdviceWithNoStore);
   if (status["moving"]) {
     text += "Keys are moving to the last shard. If add-shard is not running, run it again.\n";
   }

@@ -7,6 +7,10 @@
 
 namespace convoy::store {
 
+inline constexpr std::string_view kAdviceWithNoStore =
+    "If there was a store, start its replicas with their data folders. To begin an empty one, run "
+    "`convoy positions found`";
+
 // What `convoy positions status --json` prints.
 nlohmann::ordered_json describe_status(const Layout& layout, const Caller::Replies& replies);
 

@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <csignal>
 #include <fstream>
+#include <optional>
 #include <thread>
+#include <utility>
 
 #include "adapters/auth/key_folder.h"
 #include "adapters/net/event_loop.h"
@@ -18,7 +21,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStartLimit = 90s;
+constexpr Duration kSilentWait = 10s;
 constexpr std::size_t kMostEdgeThreads = 8;
+// In the folder until its store is founded, so that a first start may be interrupted.
+constexpr const char* kNewStoreMark = "store-is-new";
 
 fs::path make_folder(const fs::path& folder) {
   fs::create_directories(folder / "logs");
@@ -77,7 +83,8 @@ void LocalCluster::grow_to(const ClusterShape& shape) {
       zones_[probe_.names("etcd").back()] = dealt(i);
     }
   }
-  if (config_.store.shards.empty()) {
+  if (config_.store.shards.empty() && shape.shards > 0) {
+    begin_new_store();
     config_.store.shards.resize(shape.shards, std::vector<Address>(shape.replicas));
     for (std::vector<Address>& shard : config_.store.shards) {
       for (std::size_t i = 0; i < shard.size(); ++i) {
@@ -157,17 +164,57 @@ void LocalCluster::launch(const std::vector<std::string>& names) {
 
 void LocalCluster::start_together(const std::vector<std::string>& names) {
   launch(names);
-  const auto deadline = std::chrono::steady_clock::now() + kStartLimit;
+  found_store_if_new();
+  // An order to drain outlasts the cluster that it was given to, and so does its library's
+  // identity.
+  await(names, [this](const std::string& name) {
+    return probe_.is_ready(name) || probe_.awaits_operator(name);
+  });
+}
+
+void LocalCluster::await(const std::vector<std::string>& names,
+                         const std::function<bool(const std::string&)>& holds) {
+  const auto began = std::chrono::steady_clock::now();
+  bool explained = false;
   for (const std::string& name : names) {
-    // An order to drain outlasts the cluster that it was given to, and so does its library's
-    // identity.
-    while (!probe_.is_ready(name) && !probe_.awaits_operator(name)) {
+    while (!holds(name)) {
       check_running();
-      if (std::chrono::steady_clock::now() > deadline) fail(name, "did not become ready");
+      const auto waited = std::chrono::steady_clock::now() - began;
+      if (waited > kStartLimit) fail(name, "did not become ready");
+      if (waited > kSilentWait && !std::exchange(explained, true)) {
+        for (const std::string& other : names) {
+          if (const auto why = probe_.obstacle(other)) spdlog::warn("{}: {}", other, *why);
+        }
+      }
       std::this_thread::sleep_for(25ms);
     }
   }
   check_running();  // What answered may have been another program on the same port.
+}
+
+void LocalCluster::begin_new_store() { std::ofstream mark(folder_ / kNewStoreMark); }
+
+void LocalCluster::found_store_if_new() {
+  const std::vector<std::string> replicas = probe_.names("store");
+  const auto runs = [this](const std::string& name) {
+    return processes_.contains(name) && !is_down(name);
+  };
+  if (!fs::exists(folder_ / kNewStoreMark) || replicas.empty() ||
+      !std::ranges::all_of(replicas, runs)) {
+    return;
+  }
+  await(replicas,
+        [this](const std::string& name) { return probe_.obstacle(name) || probe_.is_ready(name); });
+  std::optional<Process> command;
+  const auto run = [&] {
+    command.emplace(
+        std::vector<std::string>{program_, "positions", "found", "--config", config_file()},
+        log_of("founding"));
+  };
+  network_ != nullptr ? network_->visit(zone_of(replicas.front()), run) : run();
+  const int status = command.value().wait();
+  fs::remove(folder_ / kNewStoreMark);
+  if (status != 0) fail("founding", "failed");
 }
 
 // Does nothing outside `convoy net`.

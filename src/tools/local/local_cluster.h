@@ -41,6 +41,9 @@ class LocalCluster {
   // keeps its comments, and release 0.4.0 can still read it.
   void provide_studio();
 
+  // The next start that leaves all replicas running founds a store, as it does for a new config.
+  void begin_new_store();
+
   // These return once the nodes are ready.
   void start_all();
   void start(const std::string& name);
@@ -74,6 +77,9 @@ class LocalCluster {
   Address take_address(const std::string& host);
   void emulate_links_to(const std::string& name) const;
   void save_config() const;
+  void found_store_if_new();
+  void await(const std::vector<std::string>& names,
+             const std::function<bool(const std::string&)>& holds);
   std::vector<std::string> command_of(const std::string& name) const;
   [[noreturn]] void fail(const std::string& name, std::string_view problem) const;
 

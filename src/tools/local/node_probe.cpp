@@ -65,13 +65,18 @@ bool NodeProbe::is_ready(const std::string& name) const {
   return ask(admin_address(config_.nodes.at(name)), "/readyz").has_value();
 }
 
-bool NodeProbe::awaits_operator(const std::string& name) const {
-  if (!config_.nodes.contains(name)) return false;
+std::optional<std::string> NodeProbe::obstacle(const std::string& name) const {
+  if (!config_.nodes.contains(name)) return std::nullopt;
   const net::HttpResult result = net::fetch_blocking(
       {.url = fmt::format("http://{}/readyz", admin_address(config_.nodes.at(name))),
        .timeout = 1s});
-  return result.response && (result.response->body.starts_with(kDrainingObstacle) ||
-                             result.response->body.starts_with(kForeignLibraryObstacle));
+  if (!result.response || result.response->status == 200) return std::nullopt;
+  return result.response->body.substr(0, result.response->body.find('\n'));
+}
+
+bool NodeProbe::awaits_operator(const std::string& name) const {
+  const std::string why = obstacle(name).value_or("");
+  return why.starts_with(kDrainingObstacle) || why.starts_with(kForeignLibraryObstacle);
 }
 
 std::optional<json> NodeProbe::stats(const std::string& name) const {

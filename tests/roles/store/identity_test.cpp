@@ -233,7 +233,14 @@ TEST(StrayStore, WhatIsLeftOfALostStoreKeepsNoOtherNodesFromFoundingOne) {
   EXPECT_TRUE(cluster.run_until_ready(others));
 }
 
-TEST(KnownBug, ClearedNodesWhoseSeatsHaveChangedHandsTwiceFoundAnother) {
+void start_unattended(StoreCluster& cluster) {
+  for (const Address& address : kFirstShard) {
+    cluster.node(address).operator_founds = false;
+    cluster.node(address).start();
+  }
+}
+
+TEST(StrayStore, IsNotFoundedByClearedNodesWhoseSeatsHaveChangedHandsTwice) {
   StoreCluster cluster;
   replace_and_clear_every_node(cluster);
   const std::vector<Address> second{"new-a0", "new-b0", "new-c0"};
@@ -246,22 +253,20 @@ TEST(KnownBug, ClearedNodesWhoseSeatsHaveChangedHandsTwiceFoundAnother) {
     ASSERT_TRUE(job.session().outcome().value().success);
   }
   cluster.world.run_for(1s);
-  for (const Address& address : kFirstShard) cluster.node(address).start();
+  start_unattended(cluster);
   cluster.world.run_for(5s);
   cluster.restart_client();
-  const PositionStore::Result result = cluster.read(key(1));
-  EXPECT_TRUE(result.quorum && !result.place()) << "it is mended";
+  EXPECT_FALSE(cluster.read(key(1)).quorum);
 }
 
-TEST(KnownBug, ClearedNodesThatTheStoreCannotReachFoundAnother) {
+TEST(StrayStore, IsNotFoundedByClearedNodesThatTheRealOneCannotReach) {
   StoreCluster cluster;
   replace_and_clear_every_node(cluster);
   for (const Address& address : kFirstShard) cluster.world.isolate("new-" + address);
-  for (const Address& address : kFirstShard) cluster.node(address).start();
+  start_unattended(cluster);
   cluster.world.run_for(5s);
   cluster.restart_client();
-  const PositionStore::Result result = cluster.read(key(1));
-  EXPECT_TRUE(result.quorum && !result.place()) << "it is mended";
+  EXPECT_FALSE(cluster.read(key(1)).quorum);
 }
 
 }  // namespace

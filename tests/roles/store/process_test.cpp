@@ -70,6 +70,7 @@ class StoreProcesses : public ::testing::Test {
       kill(name);
       fs::remove_all(data(name));
     }
+    cluster.begin_new_store();
     cluster.start_all();
   }
   Address start_spare() {
@@ -199,6 +200,7 @@ TEST_F(StoreProcesses, AnErasureOutlivesTheStoreInALedgerThatNeedsNoSetUp) {
     kill(name);
     fs::remove_all(data(name));
   }
+  cluster.begin_new_store();
   cluster.start_all();
   fs::copy(ledger, folder.path() / "elsewhere");
   fs::resize_file(ledger, fs::file_size(ledger) - 20);
@@ -316,7 +318,9 @@ TEST_F(StoreProcesses, ABackupBringsBackAStoreThatLostEveryDisk) {
     fs::remove_all(data(name));
   }
   EXPECT_THAT(positions({"status"}), HasSubstr("exit 2"));
+  cluster.begin_new_store();
   cluster.start_all();
+  EXPECT_THAT(positions({"found"}), ::testing::ContainsRegex("exit 2.*already holds a store"));
   EXPECT_THAT(load("verify"), ::testing::AllOf(HasSubstr("exit 1"), HasSubstr("\"lost\":5000")));
   EXPECT_THAT(positions({"restore", file}), HasSubstr("restored 5000 positions"));
   expect_nothing_lost();

@@ -43,6 +43,10 @@ void SimulatedStoreNode::start() {
       .zone = zone};
   replica_ = std::make_unique<store::Replica>(host_, disk_, std::move(settings),
                                               random_below(world_.random(), ~0ULL));
+  if (operator_founds) {
+    replica_->allow_founding(kNever);
+    replica_->allow_empty_start(kNever);
+  }
   host_.listen_for_nodes(*replica_);
   host_.add_actor(*replica_);
 }

@@ -40,6 +40,8 @@ class SimulatedStoreNode {
   std::uint64_t clock = 0;  // As an epoch. It stands still.
   Day retention_days = 0;   // From the next start.
   std::string zone;         // Likewise.
+  // Likewise. An operator stands by, who lets it begin a store or a shard as soon as it could.
+  bool operator_founds = true;
 
  private:
   World& world_;

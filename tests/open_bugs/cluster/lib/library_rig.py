@@ -241,6 +241,7 @@ class Cluster:
         nodes = [node for node in self.nodes if node not in without]
         for node in ["etcd", *nodes]:
             self.launch(node, envs.get(node))
+        convoy("positions", "found", show=False)
         for node in nodes:
             self.await_ready(node)
         wait_until("a first play", lambda: Viewing(token(lectures="all"), 7, 0.2).frames)
