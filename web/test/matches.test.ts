@@ -35,3 +35,12 @@ test("such a word may fill a passage, and a variation selector does not divide i
   assert.deepEqual(found("们机器学习方法很好", ...texts), []);
   assert.deepEqual(found("葛城", "葛\u{E0100}城市"), ["葛\u{E0100}城市"]);
 });
+
+test("punctuation divides such a word, and no compound", () => {
+  assert.deepEqual(found("中国", "其中。国家", "其中，", "国家", "其中", "「国家」"), []);
+  for (const query of ["email", "e-mail"])
+    assert.deepEqual(found(query, "an e-mail", "an email"), ["an e-mail", "an email"]);
+  for (const query of ["1000", "1,000"])
+    assert.deepEqual(found(query, "1,000", "1000"), ["1,000", "1000"]);
+  assert.deepEqual(found("15", "1.5", "1-5"), []);
+});

@@ -15,6 +15,18 @@ constexpr const char16_t* kRules =
     u"[:Variation_Selector:]] Remove;"
     u"::[:Latin:] Latin-ASCII; [[:P:]-[#]] > ' '; [:White_Space:] > ' '; ::NFC;";
 
+// In the scripts from Thai on, many of which have no spaces, punctuation ends a word.
+std::string without_punctuation(std::string_view form) {
+  constexpr unsigned char kFirstByteOfThai = 0xE0;
+  std::string joined;
+  for (std::size_t at = 0; at < form.size(); ++at) {
+    if (form[at] != ' ' || at + 1 == form.size() ||
+        static_cast<unsigned char>(form[at + 1]) >= kFirstByteOfThai)
+      joined += form[at];
+  }
+  return joined;
+}
+
 }  // namespace
 
 std::string search_form(std::string_view text) {
@@ -80,8 +92,7 @@ std::string SearchForms::form_of(const std::string& text, std::string& joined) {
     const auto [known, fresh] = words_.try_emplace(word);
     if (fresh) known->second = search_form(word).substr(1);
     form += known->second;
-    if (std::ranges::count(known->second, ' ') > 1)
-      joined += boost::erase_all_copy(known->second, " ") + ' ';
+    if (std::ranges::count(known->second, ' ') > 1) joined += without_punctuation(known->second);
   }
   return form;
 }

@@ -67,7 +67,8 @@ std::unique_lock<std::mutex> CaptionIndex::take_lock() {
 Found CaptionIndex::search(std::string_view words, const Lectures& lectures,
                            std::string_view language) {
   Query query{.words = Sought::in(words), .language = language};
-  for (const Sought& word : query.words) query.pattern += word.pattern();
+  for (const Sought& word : query.words)
+    query.pattern += (query.pattern.empty() ? "" : "AND ") + word.pattern();
   Found found;
   const auto lock = take_lock();
   const Lectures known = indexed(lectures, found.unread);

@@ -9,7 +9,6 @@
 #include <cstring>
 #include <deque>
 #include <set>
-#include <sstream>
 #include <utility>
 
 #include "adapters/media/search.h"
@@ -23,36 +22,14 @@ constexpr std::array<std::size_t, 2> kIndexedRows{3, 2};
 // No script before it in Unicode is written without spaces.
 constexpr unsigned char kFirstByteOfThai = 0xE0;
 
+// Symbols, which `media::search_form` keeps. The first is a term too, which no query has.
+constexpr char kDivider = '|';
+constexpr char kJoiner = '=';
+
 bool stands_alone(UChar32 letter) {
   const auto breaks = u_getIntPropertyValue(letter, UCHAR_LINE_BREAK);
   return breaks == U_LB_IDEOGRAPHIC || breaks == U_LB_CONDITIONAL_JAPANESE_STARTER ||
          breaks == U_LB_COMPLEX_CONTEXT;
-}
-
-// With a space after each.
-std::string terms_in(std::string_view word) {
-  const auto form = icu::UnicodeString::fromUTF8(media::search_form(word));
-  icu::UnicodeString terms;
-  bool begun = false;
-  const auto end_term = [&] {
-    if (std::exchange(begun, false)) terms.append(u' ');
-  };
-  for (int at = 0; at < form.length(); at = form.moveIndex32(at, 1)) {
-    const UChar32 letter = form.char32At(at);
-    const bool of_a_word = (U_GET_GC_MASK(letter) & (U_GC_L_MASK | U_GC_N_MASK | U_GC_M_MASK)) != 0;
-    if (!of_a_word || stands_alone(letter)) end_term();
-    if (of_a_word) terms.append(letter);
-    begun = of_a_word;
-    if (stands_alone(letter)) end_term();
-  }
-  std::string text;
-  return terms.toUTF8String(text);
-}
-
-std::string terms_and_parts_in(const std::string& word) {
-  std::string parts = word;
-  for (const char* apostrophe : {"'", "’"}) boost::replace_all(parts, apostrophe, " ");
-  return terms_in(parts == word ? word : word + ' ' + parts);
 }
 
 bool begins_letter(char byte) { return (static_cast<unsigned char>(byte) & 0xC0) != 0x80; }
@@ -62,6 +39,85 @@ std::size_t letters_in(std::string_view term) { return std::ranges::count_if(ter
 bool stands_alone(std::string_view term) {
   return !term.empty() && static_cast<unsigned char>(term[0]) >= kFirstByteOfThai &&
          stands_alone(icu::UnicodeString::fromUTF8(term).char32At(0));
+}
+
+bool is_of_a_word(UChar32 letter) {
+  return (U_GET_GC_MASK(letter) & (U_GC_L_MASK | U_GC_N_MASK | U_GC_M_MASK)) != 0;
+}
+
+// As in e-mail or 1,000, and not in 10-20 or 1.5.
+bool joins(const icu::UnicodeString& text, int at) {
+  if (at == 0 || at + 1 == text.length()) return false;
+  for (const UChar32 beside : {text.char32At(at - 1), text.char32At(at + 1)}) {
+    if (!is_of_a_word(beside) || stands_alone(beside)) return false;
+  }
+  const auto digit = [&](int offset) { return u_isdigit(text.charAt(at + offset)) != 0; };
+  const char16_t mark = text.charAt(at);
+  if (mark == u'-' || mark == u'\u2010' || mark == u'\u2011') return !digit(-1) || !digit(1);
+  return (mark == u',' || mark == u'.') && digit(-1) && digit(1) && digit(2) && digit(3) &&
+         !digit(4);
+}
+
+// Its search form, with each mark of punctuation as a divider or a joiner.
+icu::UnicodeString marked_form(std::string_view words) {
+  const auto text = icu::UnicodeString::fromUTF8(words);
+  icu::UnicodeString marked;
+  for (int at = 0; at < text.length(); at = text.moveIndex32(at, 1)) {
+    const UChar32 letter = text.char32At(at);
+    const bool is_mark =
+        letter == kJoiner || (u_ispunct(letter) && letter != u'\'' && letter != u'’');
+    marked.append(!is_mark ? letter : UChar32{joins(text, at) ? kJoiner : kDivider});
+  }
+  std::string bytes;
+  return icu::UnicodeString::fromUTF8(media::search_form(marked.toUTF8String(bytes)));
+}
+
+// One term, or the parts of a compound such as e-mail. It has none for a space.
+using Unit = std::vector<std::string>;
+
+std::vector<Unit> units_in(std::string_view words) {
+  const icu::UnicodeString form = marked_form(words);
+  std::vector<Unit> units;
+  bool open = false;  // The last term takes further letters.
+  bool joined = false;
+  for (int at = 0; at < form.length(); at = form.moveIndex32(at, 1)) {
+    const UChar32 letter = form.char32At(at);
+    const bool spells = is_of_a_word(letter) && !stands_alone(letter);
+    if (spells && joined) {
+      units.back().emplace_back();
+    } else if (letter == u' ') {
+      units.emplace_back();
+    } else if (letter != kJoiner && !(spells && open)) {
+      units.emplace_back(1);
+    }
+    if (letter != u' ' && letter != kJoiner)
+      icu::UnicodeString(is_of_a_word(letter) ? letter : UChar32{kDivider})
+          .toUTF8String(units.back().back());
+    joined = open && letter == kJoiner;
+    open = spells;
+  }
+  return units;
+}
+
+// With a space after each.
+std::string terms_in(const std::string& word) {
+  std::string parts = word;
+  for (const char* apostrophe : {"'", "’"}) boost::replace_all(parts, apostrophe, " ");
+  std::string terms;
+  for (const Unit& unit : units_in(parts == word ? word : word + ' ' + parts)) {
+    for (const std::string& term : unit) terms += term + ' ';
+    if (unit.size() > 1) terms += boost::join(unit, "") + ' ';
+  }
+  return terms;
+}
+
+bool is_prefix(std::string_view terms) {
+  return !stands_alone(terms) && letters_in(terms) >= kShortestPrefix;
+}
+
+// As they stand among others. A prefix has no space after it.
+std::string spaced(const std::string& terms) {
+  return terms.empty() ? "" : ' ' + terms + (is_prefix(terms) ? "" : " ");
 }
 
 std::string shortened(std::string_view terms) {
@@ -89,6 +145,15 @@ std::set<std::string> rows_in(std::string_view terms, std::size_t length) {
   return rows;
 }
 
+std::string pattern_of(const std::string& spaced) {
+  for (const std::size_t length : kIndexedRows) {
+    if (const auto rows = rows_in(spaced, length); !rows.empty())
+      return '"' + boost::join(rows, "\" \"") + "\" ";
+  }
+  const std::string term = boost::trim_copy_if(shortened(spaced), boost::is_any_of(" "));
+  return '"' + term + (!spaced.ends_with(' ') && letters_in(term) < kLongestTerm ? "\"* " : "\" ");
+}
+
 }  // namespace
 
 std::string Terms::of(std::string_view text) {
@@ -100,9 +165,9 @@ std::string Terms::of(std::string_view text) {
     if (const auto known = known_.find(word); known != known_.end()) {
       terms += known->second;
     } else if (word.size() > kLongestKnownBytes) {
-      terms += terms_and_parts_in(word);
+      terms += terms_in(word);
     } else {
-      terms += known_[word] = terms_and_parts_in(word);
+      terms += known_[word] = terms_in(word);
     }
   }
   return terms;
@@ -116,34 +181,36 @@ std::string index_form(std::string_view terms) {
   return form;
 }
 
-Sought::Sought(const std::string& terms)
-    : prefix_(!stands_alone(terms) && letters_in(terms) >= kShortestPrefix),
-      spaced_(' ' + terms + (prefix_ ? "" : " ")) {}
+Sought::Sought(const std::string& terms, const std::string& compound)
+    : spaced_(spaced(terms)), compound_(spaced(compound)) {}
 
 std::vector<Sought> Sought::in(std::string_view query) {
-  std::set<std::string> different;
-  std::istringstream words(media::search_form(query));
-  for (std::string word; words >> word;) {
-    std::vector<std::string> parts;
-    std::istringstream terms(terms_in(word));
-    for (std::string term; terms >> term;) {
-      if (!parts.empty() && stands_alone(parts.back()) && stands_alone(term)) {
-        parts.back() += ' ' + term;
-      } else {
-        parts.push_back(term);
-      }
+  std::vector<std::pair<std::string, std::string>> words;
+  bool in_row = false;
+  for (const Unit& unit : units_in(query)) {
+    const bool alone = !unit.empty() && stands_alone(unit[0]);
+    if (std::exchange(in_row, alone) && alone) {
+      words.back().first += ' ' + unit[0];
+      continue;
     }
-    different.insert(parts.begin(), parts.end());
+    for (const std::string& term : unit) {
+      if (term[0] != kDivider)
+        words.emplace_back(term, unit.size() > 1 ? boost::join(unit, "") : "");
+    }
   }
+  const std::set different(words.begin(), words.end());
   std::vector<Sought> all;
   all.reserve(different.size());
-  for (const std::string& terms : different) all.push_back(Sought(terms));
+  for (const auto& [terms, compound] : different) all.push_back(Sought(terms, compound));
   std::ranges::sort(all, std::greater(), [](const Sought& word) { return word.spaced_.size(); });
   return all;
 }
 
 bool Sought::is_in(std::string_view terms) const {
-  return ::memmem(terms.data(), terms.size(), spaced_.data(), spaced_.size()) != nullptr;
+  const auto has = [terms](const std::string& part) {
+    return ::memmem(terms.data(), terms.size(), part.data(), part.size()) != nullptr;
+  };
+  return has(spaced_) || (!compound_.empty() && has(compound_));
 }
 
 std::size_t Sought::runs_into(std::string_view terms,
@@ -161,12 +228,8 @@ std::size_t Sought::runs_into(std::string_view terms,
 }
 
 std::string Sought::pattern() const {
-  for (const std::size_t length : kIndexedRows) {
-    if (const auto rows = rows_in(spaced_, length); !rows.empty())
-      return '"' + boost::join(rows, "\" \"") + "\" ";
-  }
-  const std::string term = boost::trim_copy_if(shortened(spaced_), boost::is_any_of(" "));
-  return '"' + term + (prefix_ && letters_in(term) < kLongestTerm ? "\"* " : "\" ");
+  if (compound_.empty()) return pattern_of(spaced_);
+  return '(' + pattern_of(spaced_) + "OR " + pattern_of(compound_) + ") ";
 }
 
 }  // namespace convoy::search

@@ -17,7 +17,8 @@ inline constexpr std::size_t kLongestTerm = 12;
 // is written without spaces, each character is a term. For one thread.
 class Terms {
  public:
-  // One space stands before and after each. A word with apostrophes also gives its parts.
+  // One space stands before and after each. A word with apostrophes also gives its parts, and a
+  // compound such as e-mail or 1,000 also its whole. Other punctuation is a term that no query has.
   std::string of(std::string_view text);
 
  private:
@@ -28,7 +29,8 @@ class Terms {
 // What the index holds of these terms.
 std::string index_form(std::string_view terms);
 
-// One word of a query. In a script without spaces, it is a row of terms.
+// One word of a query. In a script without spaces, it is a row of terms. Each part of a
+// compound is one, and the whole compound stands in for it.
 class Sought {
  public:
   // Its different words, the longest first.
@@ -42,10 +44,10 @@ class Sought {
   std::string pattern() const;
 
  private:
-  explicit Sought(const std::string& terms);
+  Sought(const std::string& terms, const std::string& compound);
 
-  bool prefix_;
-  std::string spaced_;  // As it stands among terms.
+  std::string spaced_;    // As it stands among terms.
+  std::string compound_;  // Likewise, or empty.
 };
 
 }  // namespace convoy::search

@@ -136,6 +136,27 @@ TEST_F(CaptionIndexTest, SuchAWordMayBeDividedByALineOrACue) {
   EXPECT_EQ(search("数学", all).lectures.at(0).moments.at(0).text, "现在 讲 数 学的历史");
 }
 
+TEST_F(CaptionIndexTest, PunctuationDividesSuchAWord) {
+  const Lectures all{lecture(
+      1, {"我们在其中。国家很大", "其中，", "国家", "其中", "「国家」", "其中 - 国家", "中+国"})};
+  EXPECT_THAT(seconds("中国", all), IsEmpty());
+  EXPECT_THAT(seconds("国家", all), ElementsAre(0, 2, 4, 5));
+  EXPECT_THAT(seconds("在其中。国家很", all), ElementsAre(0));
+}
+
+TEST_F(CaptionIndexTest, ACompoundIsFoundWithOrWithoutItsPunctuation) {
+  const Lectures all{lecture(1, {"by E-mail,", "an email", "1,000.", "1000", "a well known rule",
+                                 "1.5 and 10-20", "the end.Next a=b"})};
+  for (const char* words : {"email", "e-mail", "e‑mail"})
+    EXPECT_THAT(seconds(words, all), ElementsAre(0, 1)) << words;
+  for (const char* words : {"1000", "1,000"})
+    EXPECT_THAT(seconds(words, all), ElementsAre(2, 3)) << words;
+  EXPECT_THAT(seconds("mail", all), ElementsAre(0));
+  EXPECT_THAT(seconds("well-known rule", all), ElementsAre(4));
+  for (const char* words : {"15", "1020", "endnext", "ab", "e-book", "-", "=|"})
+    EXPECT_THAT(seconds(words, all), IsEmpty()) << words;
+}
+
 TEST_F(CaptionIndexTest, SuchAWordMayFillAPassage) {
   // It begins in the last cue of a stretch's own.
   const Lectures all{lecture(

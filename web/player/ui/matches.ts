@@ -19,8 +19,13 @@ const UNSPACED_LETTER =
 const UNSPACED = new RegExp(`${UNSPACED_LETTER}+`, "gu");
 const GAP = new RegExp(`(?<=${UNSPACED_LETTER}) (?=${UNSPACED_LETTER})`, "gu");
 
-/** Its words, without case and accents. A run in a script with no spaces is one. */
-function termsIn(text: string): string[] {
+// As in e-mail or 1,000, and not in 10-20 or 1.5.
+const JOINER = /(?<=\p{L})[-‐](?=[\p{L}\p{N}])|(?<=\d)[-‐](?=\p{L})|(?<=\d)[,.](?=\d{3}(?!\d))/gu;
+const WORD = /[\p{L}\p{N}\p{M}]+/gu;
+const PUNCTUATION = /[^\p{L}\p{N}\p{M}\s]+/gu;
+
+/** Without case and accents. A run in a script with no spaces stands apart. */
+function formOf(text: string): string {
   const folded = text
     .normalize("NFKD")
     .replace(LEFT_OUT, "")
@@ -28,12 +33,13 @@ function termsIn(text: string): string[] {
     .toUpperCase()
     .toLowerCase()
     .replace(/[^ -~]/gu, (letter) => PLAIN_LETTERS[letter] ?? letter);
-  return folded.replace(UNSPACED, " $& ").match(/[\p{L}\p{N}\p{M}]+/gu) ?? [];
+  return folded.replace(UNSPACED, " $& ");
 }
 
-/** A word without spaces may have been broken anywhere. */
+/** A word without spaces may have been broken anywhere, but punctuation ends it. */
 function spokenIn(text: string): string {
-  return termsIn(text).join(" ").replace(GAP, "");
+  const words = formOf(text).replace(JOINER, "").replace(PUNCTUATION, " | ");
+  return words.trim().replace(/\s+/g, " ").replace(GAP, "");
 }
 
 /** The words that a student looks for. */
@@ -41,7 +47,7 @@ export class Matches {
   private readonly words: string[];
 
   constructor(query: string) {
-    this.words = [...new Set(termsIn(query))];
+    this.words = [...new Set(formOf(query).match(WORD))];
   }
 
   /** The lines that have any of the words, in each passage that has them all. */
