@@ -2,20 +2,16 @@
 // only take a sign-in away, and no edge reads it.
 // A tab's own storage cannot say: in Chromium a page of its history may see an old copy of that.
 
-import { claimsOf, studentOf } from "../player/claims.js";
+import { claimsOf } from "../player/claims.js";
 
 const NAME = "convoy-latest";
-const WHOLE = `${NAME}-whole`;
 const NOBODY = "none";
 
 /** It tells students apart, and does not show the next one an id. No token stands for nobody. */
 function markOf(token: string | undefined): string {
   // As for the cluster, a launch and a link with one `sub` are one student, whoever signed them.
   const student = token && claimsOf(token).sub;
-  return student ? digestOf(student) : NOBODY;
-}
-
-function digestOf(student: string): string {
+  if (!student) return NOBODY;
   const bytes = new TextEncoder().encode(student);
   return String(
     bytes.reduce((mark, byte) => (mark * 1_000_003n + BigInt(byte)) % (2n ** 61n - 1n), 0n),
@@ -24,7 +20,7 @@ function digestOf(student: string): string {
 
 function inCookies(): string[] {
   try {
-    return [...document.cookie.matchAll(new RegExp(`(?:^| )${NAME}=(?:\\d+\\.)?(\\w+)`, "g"))].map(
+    return [...document.cookie.matchAll(new RegExp(`(?:^| )${NAME}=([\\w.]+)`, "g"))].map(
       ([, note]) => note!,
     );
   } catch {
@@ -34,11 +30,8 @@ function inCookies(): string[] {
 
 function inStorage(): string[] {
   try {
-    const head = localStorage.getItem(NAME);
-    const [itsHead, note] = localStorage.getItem(WHOLE)?.split(".") ?? [];
-    if (note && itsHead === head) return [note];
-    localStorage.removeItem(WHOLE); // A page of 0.5.0 has written since.
-    return head === null ? [] : [head];
+    const note = localStorage.getItem(NAME);
+    return note === null ? [] : [note];
   } catch {
     return [];
   }
@@ -47,7 +40,8 @@ function inStorage(): string[] {
 function notes(): { mark?: string; key?: string }[] {
   const cookies = inCookies();
   return (cookies.length > 0 ? cookies : inStorage()).map((note) => {
-    const [mark, key] = note.split("_");
+    // Release 0.6.0 put a number and a dot first, and a browser may still hold that.
+    const [mark, key] = note.slice(note.indexOf(".") + 1).split("_");
     return { mark, key };
   });
 }
@@ -81,24 +75,18 @@ export function makeLatest(token?: string): void {
   const old = notes().find((note) => note.mark === mark)?.key;
   if (old && isLatest(token)) return;
   const key = old ?? crypto.getRandomValues(new BigUint64Array(2)).join("x");
-  write(mark === NOBODY ? mark : `${mark}_${key}`, token && studentOf(token));
+  write(mark === NOBODY ? mark : `${mark}_${key}`);
 }
 
-function write(note: string, student?: string): void {
+function write(note: string): void {
   try {
-    // A page of 0.5.0 that is still open reads up to the dot, and ends unless that is its student.
-    const head = student && digestOf(student);
-    const whole = head ? `${head}.${note}` : note;
-    const cookie = `${NAME}=${whole}; Secure; SameSite=None`;
+    const cookie = `${NAME}=${note}; Secure; SameSite=None`;
     document.cookie = cookie;
     // No Sign out under another site can reach a partitioned cookie. So only a frame that is denied
     // the site's own has one.
     if (inCookies().length > 1) document.cookie = `${cookie}; Partitioned; Max-Age=0`;
     if (!inCookies().includes(note)) document.cookie = `${cookie}; Partitioned`;
-    if (inCookies().length > 0) return;
-    // Here it reads all of the value.
-    localStorage.setItem(NAME, head ? head : note);
-    localStorage.setItem(WHOLE, whole);
+    if (inCookies().length === 0) localStorage.setItem(NAME, note);
   } catch {
     // The sign-in then lasts as long as its page.
   }

@@ -13,13 +13,16 @@ test("a launch and a link that the platform signed are one student's", () => {
   assert.equal(isLatest(tokenOf({ iss: "platform", sub: 18 })), false);
 });
 
-test("a page of 0.5.0 still finds its student's mark in the cookie", () => {
+test("the cookie that 0.6.0 wrote still names its student and her key", () => {
   Object.assign(globalThis, { document: { cookie: "" } });
-  makeLatest(tokenOf({ launched_by: "platform", sub: "17" }));
-  assert.equal(/convoy-latest=(\w+)/.exec(document.cookie)?.[1], "74276170080228082");
+  makeLatest(tokenOf({ sub: "17" }));
+  const keys = keysOfLatest();
+  document.cookie = document.cookie.replace("=", "=74276170080228082.");
+  assert.equal(isLatest(tokenOf({ sub: "17" })), true);
+  assert.deepEqual(keysOfLatest(), keys);
 });
 
-test("where cookies are denied, a page of 0.5.0 finds its student's mark, and can sign her out", () => {
+test("where cookies are denied, a Sign out takes the key from the storage", () => {
   const stored = new Map<string, string>();
   const localStorage = {
     getItem: (name: string) => stored.get(name) ?? null,
@@ -29,15 +32,11 @@ test("where cookies are denied, a page of 0.5.0 finds its student's mark, and ca
   const document = Object.defineProperty({}, "cookie", { get: () => "", set: () => undefined });
   Object.assign(globalThis, { document, localStorage });
   const token = tokenOf({ launched_by: "platform", sub: "17" });
-  const signOuts = [() => stored.set("convoy-latest", "none"), () => makeLatest()];
-  for (const signOut of signOuts) {
-    makeLatest(token);
-    assert.equal(stored.get("convoy-latest"), "74276170080228082");
-    assert.equal(isLatest(token), true);
-    const [key] = keysOfLatest();
-    assert.ok(key);
-    signOut();
-    assert.equal(isLatest(token), false);
-    assert.ok(![...stored.values()].join().includes(key));
-  }
+  makeLatest(token);
+  assert.equal(isLatest(token), true);
+  const [key] = keysOfLatest();
+  assert.ok(key);
+  makeLatest();
+  assert.equal(isLatest(token), false);
+  assert.ok(![...stored.values()].join().includes(key));
 });
