@@ -3,7 +3,9 @@
 install(TARGETS convoy RUNTIME DESTINATION bin)
 install(FILES convoy.toml alerts.yml DESTINATION share/convoy)
 install(FILES modules.conf DESTINATION lib/modules-load.d RENAME convoy.conf)
-install(FILES convoy-backup.service convoy-backup.timer DESTINATION /lib/systemd/system)
+install(FILES convoy-backup.service convoy-backup.timer convoy-etcd.service
+        DESTINATION /lib/systemd/system)
+install(PROGRAMS run-etcd DESTINATION libexec/convoy)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/convoy)
 foreach(role stream edge store director studio)
   set(capabilities "")
@@ -30,7 +32,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS ffmpeg)
-# Debian's etcd starts when it is installed, alone unless it has been told of its peers first.
+# Debian's etcd starts a unit of its own when it is installed, and most machines need none.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, nginx | haproxy, prometheus")
 foreach(file postinst prerm postrm)
   list(APPEND CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/${file})

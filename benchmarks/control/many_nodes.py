@@ -45,6 +45,8 @@ class Cluster:
             cluster.etcd = ["{self.hosts["etcd"]}:{PORT}"]
             cluster.directors = {self.addresses("director")}
             cluster.edges = {self.addresses("edge")}
+            etcd.allow_open = true
+            tls.allow_plain_text = true
             edge = {{ capacity = {self.capacity}, threads = 1 }}
             keys = {{ folder = "keys" }}
             store = {{ shards = [{self.addresses("store")}] }}

@@ -72,7 +72,8 @@ def measure(convoy: str, folder: Path, count: int) -> None:
             link = urllib.parse.urlsplit(next(line for line in up.stdout if line.startswith("Catalogue")).split()[1])
             edge = http.client.HTTPConnection(link.netloc)
             plain_titles = {id: plain(title) for id, title in titles.items()}
-            token = link.fragment.removeprefix("token=")
+            edge.request("POST", "/v1/sign-in", "1", {"Authorization": "Bearer " + link.fragment.removeprefix("token=")})
+            token = edge.getresponse().read().decode()
             print(f"{count}: a cluster's start: {time.monotonic() - began:.1f} s")
             for query in ("", "order=course", "course=X"):
                 began = time.monotonic()

@@ -58,6 +58,8 @@ class Testbed:
             'cluster.etcd = ["127.0.0.1:2379"]',
             f'cluster.directors = ["{self.hub["director-1"]}"]',
             f"cluster.edges = {json.dumps(edges)}",
+            "etcd.allow_open = true",
+            "tls.allow_plain_text = true",
             'keys.folder = "keys"',
             'library.folder = "library"',
             f"library.frame_bytes = {layout.frame_bytes}",

@@ -1,7 +1,7 @@
 # A link that was used after the backup opens again
 
-**State:** fixed where the edge's data folder outlives the store
-**Cost:** an edge with unexpired used links reads up to eight records a second, and keeps up to 3.2 MB on its disk
+**State:** fixed
+**Cost:** a restore into a new store shuts unused links too. An edge with unexpired used links reads up to eight records a second, and keeps up to 3.2 MB on its disk
 
 Shown by an independent tester (a model). The store was lost, a backup was restored, and the link signed somebody in again. Its token also works in a player.
 
@@ -17,6 +17,5 @@ For those seconds, and while that edge is down, another edge still opens the lin
 
 **Test.** `SignIns.TheEdgeThatOpenedALinkKeepsItSpentThroughTheLossOfTheStore`.
 
-**What is left** has no fix. If that edge's folder is lost too, or it has none, no disk holds the use, and a used link has the same bytes as an unused one. To shut both is what was undone above. Retiring the tokens' key does that by choice.
-A third copy, in etcd, would only move the case to the loss of that too, and links would then wait for a director.
-The package and `convoy up` give each edge a folder. The edge of `K26-spent-link-opens-after-restore` and `K26-spent-links-token-plays-after-restore`, in `tests/open_bugs/cluster`, has none, so they still show it.
+**The rest.** If that edge's folder was lost too, no disk held the use. So the cut-off that was undone above is back, with both objections met: a link must now have an `iat`, and `restore` prints the time, which `convoy links --refuse-until` moves either way.
+A wrong clock then costs a new link. `SignIns.ARestoreIntoANewStoreShutsEarlierLinksUntilTheOperatorMovesTheTime` loses every disk.

@@ -1,9 +1,9 @@
 # etcd is open by default
 
-**State:** it lets nobody in, and leaks nothing about a student. Whoever reaches it can still spoil its values
-**Cost:** none
+**State:** fixed
+**Cost:** an upgrade step: move to the package's etcd, or set `etcd.allow_open`
 
-Known from the manual. The default is Debian's etcd on the loopback interface, which any user of that machine reaches. The steps for several machines require clients' certificates.
+Known from the manual. The default was Debian's etcd on the loopback interface, which any user of that machine reaches. Deleting its notes lets an outdated ledger pass.
 
 | A stranger | Gains |
 |---|---|
@@ -11,6 +11,7 @@ Known from the manual. The default is Debian's etcd on the loopback interface, w
 | Reads | The director's name and address, and drain orders. The ledger's notes confirmed a guessed id, and [are now encrypted](erasures-fill-etcd.md) |
 | Deletes, overwrites or puts back | An election is held up, or an order or a note is lost. Playback goes on |
 
-**Why the last stays.** Only etcd's own settings can refuse a client. They belong to another package, and that etcd may serve other programs. If Convoy refused to use an open etcd, it would still be open, and the cluster would have no director at all, which is the worst that a stranger can do now.
+**Fix.** The package has a unit for an etcd of Convoy's own, which asks clients and peers for a certificate. Directors and commands refuse to go without one, unless `etcd.allow_open` is set.
+They do not test whether an operator's own etcd asks for it.
 
-**Test.** `KnownBugOfEtcd.WhoeverReachesAnOpenEtcdCanVoidAValue`.
+**Test.** `ConfigTest.ADirectorUsesNoOpenEtcdUnlessASettingAllowsIt`, and `own_etcd` in `tests/shipping/package_test.sh`. `KnownBugOfEtcd.WhoeverReachesAnOpenEtcdCanVoidAValue` shows what the setting costs.

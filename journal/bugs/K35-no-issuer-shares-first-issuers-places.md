@@ -1,7 +1,7 @@
 # Students with no issuer share places with a first issuer that 0.3.1 chose
 
-**State:** open
-**Cost:** none
+**State:** fixed
+**Cost:** on such a store, an edge with no issuer needs `platform.former_issuer`
 
 It is the remainder of [an earlier fix](first-issuer-inherits-places.md). 0.3.1 stored both its first issuer's students and those with no issuer under their plain ids, and recorded only the issuer.
 
@@ -13,4 +13,6 @@ Only the operator knows. A platform that is given any issuer of its own is kept 
 
 **Attempt.** The prefix was tried. It ended the sharing, and `Issuers.APlatformWithNoIssuerKeepsWhatItStoredAfter031HadChosenAnother` then lost its acknowledged place. It was undone.
 
-**Test.** `KnownBug.InAStoreOf031APlatformWithNoIssuerSeesTheFirstIssuersPlaces`.
+**Fix.** The edge asks the operator. It reads and saves nothing, and ends with the two values that `platform.former_issuer` can have.
+
+**Test.** `Issuers.InAStoreOf031APlatformWithNoIssuerWaitsForTheOperatorsWord` and `SignIns.AnEdgeWithNoIssuerEndsUntilItIsToldWhoseAStoresPlainIdsAre`.

@@ -1,15 +1,16 @@
 # A connection outlived its token for ever
 
 **State:** fixed. The other caveats of the security page are judged below
-**Cost:** a connection is closed about a day after its token expired, also in mid-lecture
+**Cost:** a viewing is ended a day after its token expired, also in mid-lecture
 
 Known from the manual. A student who had left a course could keep one connection, and play each lecture that was added later.
 
 **Cause.** Only a key, a link or a sign-out could end a connection, so that no lecture would stop at an expiry.
 
-**Fix.** A day's grace keeps that. It is counted on the monotonic clock from the connection's start, so a wall clock that jumps closes nobody's.
+**Fix.** The first gave every connection a day's grace. An independent tester (a model) then kept one that had asked for nothing, and started a lecture that was added after the expiry.
+Now the grace is only for the viewing under way. The expiry is put on the monotonic clock as the connection opens, so a wall clock that jumps closes nobody's.
 
-**Test.** `LastCalls.AConnectionEndsADayAfterItsTokenExpired` tests the count. The closing itself was tried once on a real edge, in a build whose grace was 2 s.
+**Test.** `Expiry.*`, and `SignIns.AConnectionStartsNothingOnceItsTokenHasExpired` on a real edge.
 
 ## The other caveats
 

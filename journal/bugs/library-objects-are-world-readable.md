@@ -10,3 +10,6 @@ It was a lead of an independent tester's (a model). Outside the package's own fo
 **Fix.** Whoever writes such an object takes other users' rights from its kind's folder, also in a library that an earlier release began, and [so does a studio when it starts](upgrade-leaves-originals-readable.md). [Conversions' folders](converting-original-is-readable.md) are shut too.
 
 **Test.** `UploadsTest.OtherUsersCanReadNoOriginalAndNoSummary`.
+
+**Later.** An independent tester (a model) showed that lectures, hidden ones too, were still open to any user. The program now takes other users' rights out of its mask, so no writer can forget them,
+and nodes and commands shut the folders that earlier releases made. `Rights.ALectureIsForItsOwnerAndGroupAlone` tests both.

@@ -35,12 +35,15 @@ write_config() {
   echo 'version = 1'
   echo 'keys.folder = "keys"'
   echo 'library.folder = "library"'
+  echo 'etcd.allow_open = true'
   echo "cluster.etcd = [$(addresses etcd)]"
   echo "cluster.directors = [$(addresses director)]"
   echo "cluster.edges = [$(addresses edge)]"
   echo "store.shards = [$(addresses store | sed -E 's/("[^"]*", ){'"$replicas"'}/[&], /g')]"
   if [[ ${TLS:-0} == 1 ]]; then
     echo 'tls = { certificate = "keys/tls.crt", private_key = "keys/tls.key", authority = "keys/tls.crt" }'
+  else
+    echo 'tls.allow_plain_text = true'
   fi
   printf '%s\n' "${settings[@]}"
   while read -r name role host port interface zone _; do

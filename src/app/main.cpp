@@ -1,5 +1,6 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <cstdio>
@@ -33,6 +34,8 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   convoy::memory::set_up_allocator();
+  // Whatever it writes, other users get no rights. Sharing is by group.
+  ::umask(::umask(S_IRWXO) | S_IRWXO);
   try {
     std::signal(SIGPIPE, SIG_IGN);
     // Standard output carries results alone.

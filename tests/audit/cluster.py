@@ -62,6 +62,8 @@ class Cluster:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.down: set[str] = set()
         self.founded = False
+        # Not in the config, which earlier releases must read too.
+        os.environ["CONVOY_ETCD_ALLOW_OPEN"] = "true"
         self.environments: dict[str, dict[str, str]] = {}
         self.config.write_text(self.settings())
         (folder / "library").mkdir()

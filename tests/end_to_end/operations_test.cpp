@@ -135,6 +135,8 @@ TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
       {{"edge", "--name", "new"}, "give --listen"},
       {{"edge", "--name", "new", "--check"}, "give --listen"},
       {{"edge", "--name", "new", "--listen", "0.0.0.0:7400"}, "give --advertise"},
+      {{"edge", "--name", "new", "--listen", "0.0.0.0:7400", "--advertise", taken, "--check"},
+       "tls.allow_plain_text"},
       {{"edge", "--name", "new", "--listen", taken}, taken},
       {{"store", "--name", "new", "--listen", taken}, "give --data"}};
   for (auto [arguments, message] : mistakes) {

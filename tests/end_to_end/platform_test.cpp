@@ -43,6 +43,7 @@ class CoursePlatform : public ClusterTest {
     Config::Platform& platform = cluster_.config().platform;
     platform.issuer = kIssuer;
     platform.client_id = "tool";
+    platform.deployments = {"1"};
     platform.keys_url = platform.login_url = "http://" + address + "/";
     server_ = std::jthread([this] { loop_.run(); });
   }

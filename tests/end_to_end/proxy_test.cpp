@@ -111,8 +111,9 @@ class Proxy : public ClusterTest, public testing::WithParamInterface<const char*
     keyless_.emplace_back(
         std::vector<std::string>{
             "env", "CONVOY_PLATFORM_ISSUER=courses", "CONVOY_PLATFORM_CLIENT_ID=tool",
-            "CONVOY_PLATFORM_KEYS_URL=" + away, "CONVOY_PLATFORM_LOGIN_URL=" + away, CONVOY_PROGRAM,
-            "edge", "--config", cluster_.config_file(), "--name", edge},
+            "CONVOY_PLATFORM_DEPLOYMENTS=all", "CONVOY_PLATFORM_KEYS_URL=" + away,
+            "CONVOY_PLATFORM_LOGIN_URL=" + away, CONVOY_PROGRAM, "edge", "--config",
+            cluster_.config_file(), "--name", edge},
         cluster_.log_of(edge));
     const std::string path = "/lti/login?iss=courses&login_hint=1&target_link_uri=a";
     wait_until("it answers",

@@ -7,24 +7,34 @@
 
 #include "adapters/auth/key_file.h"
 #include "adapters/auth/key_folder.h"
+#include "adapters/auth/sign_in.h"
 #include "adapters/crypto/crypto.h"
 #include "adapters/net/fixture.h"
+#include "app/commands/store_console.h"
 #include "end_to_end/harness.h"
+#include "roles/store/first_issuer.h"
+#include "roles/store/sign_in_records.h"
 
 namespace convoy::end_to_end {
 namespace {
 
 using testing::HasSubstr;
 
+constexpr const char* kPlay = R"({"type":"play","request":1,"lecture":7,"frame":0})";
+
 // It plays on one connection, and says so often enough to be kept.
 class Watcher final : LinkHandler {
  public:
-  Watcher(const Address& edge, const std::string& token) {
-    loop_.dial_edge(edge, token, R"({"type":"play","request":1,"lecture":7,"frame":0})", *this);
+  Watcher(const Address& edge, const std::string& token, const std::string& first = kPlay) {
+    link_ = loop_.dial_edge(edge, token, first, *this);
     thread_ = std::jthread([this] { loop_.run(); });
-    wait_until("it is answered", [&] { return frames_ > 0 || closed_; });
+    if (first == kPlay) wait_until("it is answered", [&] { return frames_ > 0 || closed_; });
   }
   ~Watcher() override { loop_.stop(); }
+
+  void say(const std::string& text) {
+    loop_.post([this, text] { loop_.send(link_, Encoding::kText, make_bytes(text)); });
+  }
 
   std::string last_word() {
     wait_until("the connection is closed", [&] { return closed_.load(); });
@@ -46,11 +56,26 @@ class Watcher final : LinkHandler {
   void on_close(Time /*now*/, LinkId /*link*/) override { closed_ = true; }
 
   net::EventLoop loop_;
+  LinkId link_ = 0;
   std::atomic<int> frames_ = 0;
   std::atomic<bool> closed_ = false;
   std::string last_word_;
   std::jthread thread_;
 };
+
+// An exchange would itself spend a link that the store lacks.
+store::Session::Command await_records_of(store::Session& session, std::vector<std::string> links) {
+  co_await session.find_layout();
+  for (const std::string& link : links) {
+    const PositionKey key = store::key_of_link(auth::name_of_link(link));
+    for (bool held = false; !held; co_await session.pause(10ms)) {
+      const PositionStore::Result result = co_await session.ask(key);
+      held = result.fact.has_value();
+    }
+    session.note_progress(session.now);
+  }
+  co_return "";
+}
 
 class SignIns : public ClusterTest {
  protected:
@@ -58,6 +83,11 @@ class SignIns : public ClusterTest {
 
   Address edge(int number) {
     return cluster_.config().nodes.at("edge-" + std::to_string(number)).listen;
+  }
+
+  std::string link_for(const std::string& student) {
+    return auth::TokenKeys::load(auth::KeyFolder{cluster_.config().keys.folder}.token_keys())
+        .issue_link({student}, std::chrono::system_clock::now() + 1h);
   }
 
   static net::HttpResponse ask(const Address& edge, const std::string& path,
@@ -93,34 +123,52 @@ class SignIns : public ClusterTest {
 };
 
 TEST_F(SignIns, ALinkIsExchangedOnceAndItsTokenIsThenRefusedAtEveryEdge) {
-  const std::string link = token_for({"ada"});
+  const std::string link = link_for("ada");
   const net::HttpResponse first = exchange(1, link, "11");
   ASSERT_EQ(first.status, 200);
   EXPECT_EQ(exchange(1, link, "12").status, 401);
   EXPECT_EQ(exchange(1, link, "11").body, first.body) << "its answer may have been lost";
   EXPECT_EQ(exchange(2, first.body, "13").status, 401);
-  EXPECT_THAT(Watcher(edge(2), link).last_word(), HasSubstr("has been used"));
+  EXPECT_EQ(exchange(2, link, "14").status, 401);
+  EXPECT_THAT(Watcher(edge(2), link).last_word(), HasSubstr("only_a_link"));
   EXPECT_TRUE(Watcher(edge(2), first.body).plays_on());
+}
 
-  const std::string listed = token_for({"ada"});
-  const std::string started = token_for({"ada"});
-  for (const std::string& used : {listed, started}) ASSERT_EQ(exchange(1, used, "1").status, 200);
-  EXPECT_THAT(ask(edge(2), "/v1/lectures", listed).headers["www-authenticate"],
-              HasSubstr("used_link"));
-  wait_until("the edge has asked the store",
-             [&] { return ask(edge(2), "/v1/lectures/7/start", started).status == 401; });
+TEST_F(SignIns, ALinkOnlySignsInAndNothingElseDoesWithOrWithoutTheStore) {
+  const std::string spent = link_for("ada");
+  ASSERT_EQ(exchange(1, spent, "1").status, 200);
+  for (const bool has_store : {true, false}) {
+    if (!has_store) kill("store");
+    for (const std::string& link : {spent, link_for("ada")}) {
+      for (const char* path : {"/v1/lectures/7/captions", "/v1/lectures/7/start", "/v1/lectures"})
+        EXPECT_THAT(ask(edge(2), path, link).headers["www-authenticate"], HasSubstr("only_a_link"));
+      EXPECT_THAT(Watcher(edge(2), link).last_word(), HasSubstr("only_a_link"));
+    }
+    EXPECT_THAT(exchange(2, token_for({"ada"}), "1").headers["www-authenticate"],
+                HasSubstr("not_a_link"));
+  }
+}
+
+TEST_F(SignIns, AConnectionStartsNothingOnceItsTokenHasExpired) {
+  const std::string token =
+      auth::TokenKeys::load(auth::KeyFolder{cluster_.config().keys.folder}.token_keys())
+          .issue_viewer({"ada"}, std::chrono::system_clock::now() + 4s);
+  Watcher idle(edge(1), token, R"({"type":"stand_by","lecture":7})");
+  wait_until("it has expired", [&] { return ask(edge(1), "/v1/map", token).status == 401; });
+  idle.say(kPlay);
+  EXPECT_FALSE(idle.plays_on());
 }
 
 TEST_F(SignIns, OfTwoWhoOpenALinkTogetherExactlyOneIsSignedIn) {
   for (int round = 0; round < 20; ++round) {
-    const std::string link = token_for({"ada"});
+    const std::string link = link_for("ada");
     auto rival = std::async(std::launch::async, [&] { return exchange(2, link, "2").status; });
     const int own = exchange(1, link, "1").status;
     EXPECT_EQ(own + rival.get(), 200 + 401);
   }
 }
 
-TEST_F(SignIns, AfterARestoreANewLinkOpensWhateverItsDate) {
+TEST_F(SignIns, AfterARestoreIntoTheSameStoreANewLinkOpensWhateverItsDate) {
   using nlohmann::json;
   const auto keys =
       auth::read_token_keys(auth::KeyFolder{cluster_.config().keys.folder}.token_keys());
@@ -128,26 +176,49 @@ TEST_F(SignIns, AfterARestoreANewLinkOpensWhateverItsDate) {
   const std::time_t now = std::time(nullptr);
   const auto link_with = [&](json claims) {
     claims.update({{"aud", "convoy"}, {"sub", "ada"}, {"exp", now + 3600}, {"lectures", "all"}});
+    claims["link"] = true;
     const json header{{"alg", "HS256"}, {"kid", key.id}};
     const std::string content =
         absl::WebSafeBase64Escape(header.dump()) + "." + absl::WebSafeBase64Escape(claims.dump());
     return content + "." + absl::WebSafeBase64Escape(crypto::hmac_sha256(key.secret, content));
   };
-  const std::string used = link_with({{"jti", "used"}});
+  const std::string used = link_with({{"iat", now}});
   ASSERT_EQ(exchange(1, used, "1").status, 200);
   const std::string backup = folder_.path() / "backup";
   operate({"positions", "backup", backup});
   operate({"positions", "restore", backup});
   EXPECT_EQ(exchange(2, used, "2").status, 401);
-  EXPECT_EQ(exchange(1, link_with({{"jti", "undated"}}), "1").status, 200);
+  EXPECT_EQ(exchange(1, link_with({{"jti", "undated"}}), "1").status, 401);
   EXPECT_EQ(exchange(1, link_with({{"iat", now - 30 * 24h / 1s}}), "1").status, 200)
       << "the store's clocks are ahead of the platform's";
+}
+
+TEST_F(SignIns, ARestoreIntoANewStoreShutsEarlierLinksUntilTheOperatorMovesTheTime) {
+  const std::string backup = folder_.path() / "backup";
+  const std::string used = link_for("ada");
+  const std::string unused = link_for("bob");
+  operate({"positions", "backup", backup});
+  const std::string sign_in = exchange(1, used, "1").body;
+  kill("edge", true);
+  kill("store", true);
+  cluster_.start_all();
+  operate({"positions", "restore", backup});
+  for (const std::string& link : {used, unused})
+    EXPECT_THAT(exchange(1, link, "2").headers["www-authenticate"], HasSubstr("old_link"));
+  EXPECT_EQ(ask(edge(1), "/v1/map", used).status, 401);
+  EXPECT_EQ(ask(edge(1), "/v1/map", sign_in).status, 200);
+  EXPECT_EQ(exchange(2, link_for("ada"), "1").status, 200);
+  EXPECT_THAT(operate({"links"}), HasSubstr("Links that were issued up to 2"));
+
+  EXPECT_THAT(operate({"links", "--refuse-until", "2020-01-31T10:00:00+01:00"}),
+              HasSubstr("up to 2020-01-31T09:00:00Z"));
+  EXPECT_EQ(exchange(2, unused, "3").status, 200);
 }
 
 TEST_F(SignIns, TheEdgeThatOpenedALinkKeepsItSpentThroughTheLossOfTheStore) {
   std::vector<std::string> links;
   for (int each = 0; each < 30; ++each) {
-    links.push_back(token_for({"ada"}));
+    links.push_back(link_for("ada"));
     ASSERT_EQ(exchange(1, links.back(), "1").status, 200);
   }
   cluster_.stop("edge-1");
@@ -155,36 +226,19 @@ TEST_F(SignIns, TheEdgeThatOpenedALinkKeepsItSpentThroughTheLossOfTheStore) {
   kill("store", true);
   cluster_.launch({"edge-1"});
   wait_until("it answers", [&] { return ask(edge(1), "/v1/map", "").status != 0; });
-  EXPECT_THAT(Watcher(edge(1), links[0]).last_word(), HasSubstr("has been used"))
-      << "with no store";
+  EXPECT_EQ(ask(edge(1), "/v1/sign-in", links[0], "2").status, 503) << "with no store";
 
   cluster_.start_all();
   EXPECT_EQ(exchange(1, links[1], "2").status, 401);
-  wait_until("the other edge hears of each", [&] {
-    return std::ranges::all_of(links, [&](const std::string& link) {
-      return ask(edge(2), "/v1/lectures", link).status == 401;
-    });
-  });
-  EXPECT_EQ(exchange(2, links[2], "2").status, 401);
-  EXPECT_EQ(exchange(2, token_for({"ada"}), "1").status, 200);
-}
-
-using KnownBugOfSignIns = SignIns;
-
-TEST_F(KnownBugOfSignIns, AnEdgeThatReachesNoReplicaServesALinkThatWasSpentAtAnother) {
-  const std::string link = token_for({"ada"});
-  ASSERT_EQ(exchange(1, link, "1").status, 200);
-  kill("store");
-  Watcher watcher(edge(2), link);
-  EXPECT_TRUE(watcher.plays_on()) << "it is mended";
-  EXPECT_NE(ask(edge(2), "/v1/sign-in", link, "2").status, 200);
-  cluster_.launch(cluster_.probe().names("store"));
-  EXPECT_THAT(watcher.last_word(), HasSubstr("has been used"));
+  store::Console console(cluster_.config());
+  console.run(await_records_of(console.session(), links));
+  for (const std::string& link : links) EXPECT_EQ(exchange(2, link, "2").status, 401);
+  EXPECT_EQ(exchange(2, link_for("ada"), "1").status, 200);
 }
 
 TEST_F(SignIns, WithoutAQuorumALinkWaitsAndPlaybackGoesOn) {
-  const std::string sign_in = exchange(1, token_for({"ada"}), "1").body;
-  const std::string link = token_for({"bob"});
+  const std::string sign_in = exchange(1, link_for("ada"), "1").body;
+  const std::string link = link_for("bob");
   kill("store");
   EXPECT_EQ(ask(edge(1), "/v1/sign-in", link, "1").status, 503);
   EXPECT_TRUE(Watcher(edge(2), sign_in).plays_on());
@@ -194,32 +248,11 @@ TEST_F(SignIns, WithoutAQuorumALinkWaitsAndPlaybackGoesOn) {
   EXPECT_EQ(exchange(2, link, "2").status, 200);
 }
 
-TEST_F(SignIns, OneReplicasWordClosesASpentLinksConnection) {
-  const std::vector<std::string> stores = cluster_.probe().names("store");
-  const std::string link = token_for({"ada"});
-  // The last one must be in the link's quorum.
-  std::size_t stopped = 0;
-  while (stopped < stores.size() / 2) cluster_.stop(stores[stopped++]);
-  ASSERT_EQ(exchange(1, link, "1").status, 200);
-  while (stopped + 1 < stores.size()) cluster_.stop(stores[stopped++]);
-  EXPECT_THAT(Watcher(edge(2), link).last_word(), HasSubstr("has been used"));
-}
-
-TEST_F(SignIns, AnEdgeAsksAboutALinkUntilTheStoreAnswers) {
-  const std::string link = token_for({"ada"});
-  ASSERT_EQ(exchange(1, link, "1").status, 200);
-  kill("store");
-  Watcher watcher(edge(2), link);
-  ASSERT_EQ(ask(edge(2), "/v1/lectures", link).status, 200) << "it waits for the question to fail";
-  cluster_.launch(cluster_.probe().names("store"));
-  EXPECT_THAT(watcher.last_word(), HasSubstr("has been used"));
-}
-
 TEST_F(SignIns, ASignOutClosesOneStudentsConnectionsAtEveryEdge) {
   const std::string token = token_for({"ada"});
-  const std::string link = token_for({"ada"});
+  const std::string link = link_for("ada");
   Watcher embedded(edge(1), token);
-  Watcher signed_in(edge(2), exchange(1, token_for({"ada"}), "1").body);
+  Watcher signed_in(edge(2), exchange(1, link_for("ada"), "1").body);
   Watcher other(edge(1), token_for({"bob"}));
   operate({"sign-out", "ada"});
   EXPECT_THAT(embedded.last_word(), HasSubstr("signed out"));
@@ -246,7 +279,7 @@ TEST_F(SignIns, AnEdgeLearnsOfASignOutThatItMissedAndKeepsItThroughAnOutage) {
 
 TEST_F(SignIns, NeitherAnErasureNorARestoreRevivesOne) {
   const std::string backup = folder_.path() / "positions.backup";
-  const std::string link = token_for({"eve"});
+  const std::string link = link_for("eve");
   const std::string ada = token_for({"ada"});
   const std::string bob = token_for({"bob"});
   save({{"ada", 100}, {"eve", 100}});
@@ -273,10 +306,38 @@ TEST_F(SignIns, NeitherAnErasureNorARestoreRevivesOne) {
   });
 }
 
+// Under a ballot that outranks the store's own choice.
+store::Session::Command choose_as_031_did(store::Session& session) {
+  co_await session.find_layout();
+  const store::IssuerId issuer = store::id_of_issuer("https://old");
+  Fact choice;
+  choice.entries[store::issuer_ballot(store::kChosenRound + 1, issuer, true)] = issuer;
+  const std::optional<store::Written> written = choice;
+  const PositionKey copy = store::copy_of_first_issuer(session.layout(), 0, {}).key;
+  co_await session.ask(store::kFirstIssuer, written);
+  co_await session.ask(copy, written);
+  co_return "";
+}
+
+TEST_F(SignIns, AnEdgeWithNoIssuerEndsUntilItIsToldWhoseAStoresPlainIdsAre) {
+  kill("edge");
+  store::Console console(cluster_.config());
+  console.run(choose_as_031_did(console.session()));
+  const Outcome outcome = convoy({"edge", "--name", "edge-1", "--config", cluster_.config_file()});
+  EXPECT_EQ(outcome.exit_code, 2);
+  EXPECT_THAT(outcome.errors, HasSubstr("platform.former_issuer"));
+  cluster_.config().platform.former_issuer = "none";
+  cluster_.launch({"edge-1"});
+  wait_until("it has read a place", [&] {
+    return testing::Value(ask(edge(1), "/v1/lectures/7/start", token_for({"ada"})).body,
+                          HasSubstr("places"));
+  });
+}
+
 TEST_F(SignIns, RetiringAKeyClosesTheConnectionsThatRestOnIt) {
   const auth::KeyFolder keys{cluster_.config().keys.folder};
   const std::string old_key = auth::read_token_keys(keys.token_keys()).back().id;
-  const std::string old_link = token_for({"ada"});
+  const std::string old_link = link_for("ada");
   Watcher embedded(edge(1), token_for({"ada"}));
   operate({"keys", "rotate"});
   Watcher signed_in(edge(2), exchange(1, old_link, "1").body);

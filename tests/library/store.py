@@ -212,7 +212,8 @@ class Cluster:
         command = [self.program, "up", "--folder", self.folder, "--stream-servers", str(self.stream_servers)]
         self.up = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
         link = next(line for line in self.up.stdout if line.startswith("Catalogue")).split()[1]
-        self.site, self.token = link.split("#token=")
+        self.site = link.split("#token=")[0]
+        self.token = self.run("token", "local-student").stdout.strip()
 
     def get(self, path):
         request = urllib.request.Request(self.site + path, headers={"Authorization": f"Bearer {self.token}"})

@@ -341,10 +341,14 @@ class InAFolder(unittest.TestCase):
         before["lectures"][0]["revision"] = mock.ANY
         self.assertEqual(self.overview(), before)
 
+    def link(self):
+        return self.token("ada", self.course, "--teacher", "--link").split("#token=")[1]
+
     def test_a_spent_link_and_a_teacher_who_was_signed_out_are_refused(self):
         path = f"/v1/studio/course?course={self.course}"
-        sign_in = ask(self.edge, self.teacher, "POST", "/v1/sign-in", "1").body.decode()
-        self.assertEqual([self.ask("GET", path, token=token).status for token in (self.teacher, sign_in)], [401, 200])
+        link = self.link()
+        sign_in = ask(self.edge, link, "POST", "/v1/sign-in", "1").body.decode()
+        self.assertEqual([self.ask("GET", path, token=token).status for token in (link, sign_in)], [401, 200])
         self.cluster.run("sign-out", f"ada-{self.course}")
         wait_until("the sign-out", lambda: self.ask("GET", path, token=sign_in).status == 401)
 
@@ -369,17 +373,17 @@ class InAFolder(unittest.TestCase):
                 self.assertEqual((answer.status, json.load(answer)["code"]), (401, "unauthorized"))
         self.assertEqual(self.overview(token=self.token("cy", self.course, "--teacher")), before)
 
-    def test_a_token_that_may_be_a_spent_link_waits_for_the_store(self):
+    def test_a_link_is_refused_and_a_sign_in_is_served_without_the_store(self):
         path = f"/v1/studio/course?course={self.course}"
-        links = [self.token("ada", self.course, "--teacher") for _ in range(2)]
+        links = [self.link() for _ in range(2)]
         sign_ins = [ask(self.edge, link, "POST", "/v1/sign-in", "1").body.decode() for link in links]
         self.assertEqual(self.ask("GET", path, token=links[0]).status, 401)
         with self.frozen_store():
-            self.assertEqual([self.ask("GET", path, token=token).status for token in (sign_ins[0], *links)], [200, 401, 503])
+            self.assertEqual([self.ask("GET", path, token=token).status for token in (sign_ins[0], *links)], [200, 401, 401])
 
     def test_an_uploads_parts_do_not_each_wait_for_a_store_that_is_down(self):
         upload = self.create(31).getheader("Location")
-        self.teacher = ask(self.edge, self.token("ada", self.course, "--teacher"), "POST", "/v1/sign-in", "1").body.decode()
+        self.teacher = ask(self.edge, self.link(), "POST", "/v1/sign-in", "1").body.decode()
         with self.frozen_store():
             began = time.monotonic()
             self.assertEqual([self.send(upload, offset, b"a").status for offset in range(30)], [204] * 30)
@@ -396,8 +400,8 @@ class InAFolder(unittest.TestCase):
         finally:
             for store in stores:
                 os.kill(store, signal.SIGCONT)
-        link = self.token("ada", self.course, "--teacher")
-        wait_until("the store", lambda: self.ask("GET", f"/v1/studio/course?course={self.course}", token=link).status == 200)
+        link = self.link()
+        wait_until("the store", lambda: ask(self.edge, link, "POST", "/v1/sign-in", "1").status == 200)
 
     def test_a_deletion_that_was_held_up_spares_an_upload_that_is_whole_by_then(self):
         self.restart(conversions=0)

@@ -18,7 +18,7 @@ check() {
   PATH=/run/bin:$PATH
 
   sh packaging/postinst configure ""
-  [[ $(stat -c %u:%a /var/lib/convoy/library) == 101:755 ]]
+  [[ $(stat -c %u:%a /var/lib/convoy/library) == 101:750 ]]
   [[ $(stat -c %u:%a /var/backups/convoy) == 101:700 ]]
   [[ $(stat -c %u:%a /etc/convoy/keys) == 101:700 ]]
   cmp /etc/convoy/convoy.toml packaging/convoy.toml

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs as root inside the machine that systemd_test.sh makes.
 set -euo pipefail
-trap 'echo "Failed at line $LINENO"; journalctl --no-pager -n 60 -u "convoy-*" -u etcd' ERR
+trap 'echo "Failed at line $LINENO"; journalctl --no-pager -n 60 -u "convoy-*"' ERR
 cd /
 
 eventually() {
@@ -21,7 +21,7 @@ echo "The package starts nothing, and brings no etcd."
 dpkg --install convoy.deb >/dev/null
 [[ $(dpkg-deb --field convoy.deb Depends Recommends) != *etcd* ]]
 [[ -z $(systemctl list-units --no-legend 'convoy-*') ]]
-systemd-analyze verify "${units[@]/%/.service}"
+systemd-analyze verify "${units[@]/%/.service}" convoy-etcd.service
 
 echo "Keys and a first lecture that root makes do not lock the user out."
 umask 077
@@ -37,20 +37,12 @@ echo "Nodes start while etcd waits for a quorum."
 sed -i 's|/var/lib/convoy/store-3|/srv/positions/store-3|; s|127.0.0.1:7400|127.0.0.1:443|' \
   /etc/convoy/convoy.toml
 echo CONVOY_CLUSTER_DRAIN_SECONDS=45 >/etc/default/convoy
-systemctl stop etcd
-rm -rf /var/lib/etcd/*
-cat >/etc/default/etcd <<'SETTINGS'
-ETCD_NAME=a
-ETCD_INITIAL_ADVERTISE_PEER_URLS=http://127.0.0.1:2380
-ETCD_INITIAL_CLUSTER=a=http://127.0.0.1:2380,b=http://127.0.0.1:2381,c=http://127.0.0.1:2382
-SETTINGS
-systemctl start --no-block etcd "${units[@]}"
+printf '%s\n' HOST=127.0.0.1 'MEMBERS="127.0.0.1 127.0.0.2 127.0.0.3"' >/etc/default/convoy-etcd
+systemctl start convoy-etcd "${units[@]}"
 eventually curl --fail http://127.0.0.1:1443/healthz
-[[ $(property etcd ActiveState) == activating ]]
-systemctl kill --signal=KILL etcd
-systemctl stop etcd
-rm -rf /var/lib/etcd/* /etc/default/etcd
-systemctl start etcd
+systemctl stop convoy-etcd
+rm -rf /var/lib/convoy/etcd/data /etc/default/convoy-etcd
+systemctl start convoy-etcd
 
 echo "A node keeps trying until its folder is there, outside the state directory."
 eventually restarted_often

@@ -1,4 +1,5 @@
 #include "adapters/auth/deep_linking.h"
+#include "adapters/auth/jws.h"
 
 #include <absl/strings/escaping.h>
 #include <cjose/cjose.h>
@@ -107,18 +108,8 @@ std::optional<PickAnswer> DeepLinking::answer(std::string_view ticket, const Stu
 }
 
 std::string DeepLinking::sign(const std::string& claims) const {
-  const std::shared_ptr<cjose_header_t> header(cjose_header_new(nullptr), cjose_header_release);
-  cjose_header_set(header.get(), "alg", "RS256", nullptr);
-  cjose_header_set(header.get(), "typ", "JWT", nullptr);
-  cjose_header_set(header.get(), "kid", cjose_jwk_get_kid(key_.get(), nullptr), nullptr);
-  const std::shared_ptr<cjose_jws_t> token(
-      cjose_jws_sign(key_.get(), header.get(), reinterpret_cast<const std::uint8_t*>(claims.data()),
-                     claims.size(), nullptr),
-      cjose_jws_release);
-  const char* text = nullptr;
-  if (!token || !cjose_jws_export(token.get(), &text, nullptr))
-    throw std::runtime_error("the LTI key cannot sign");
-  return text;
+  const char* id = cjose_jwk_get_kid(key_.get(), nullptr);
+  return sign_jws({{"alg", "RS256"}, {"typ", "JWT"}, {"kid", id}}, claims, key_);
 }
 
 }  // namespace convoy::auth

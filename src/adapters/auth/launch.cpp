@@ -74,9 +74,9 @@ std::variant<Launch, TokenFault> verify_launch(std::string_view id_token,
                          !lti(claims, "resource_link", "id").empty();
     require((is_link || pick) && lti(claims, "version") == "1.3.0" && !deployment.empty(),
             fault::kNotALaunch);
-    require(
-        expected.deployments.empty() || std::ranges::count(expected.deployments, deployment) > 0,
-        fault::kWrongAudience);
+    require(expected.deployments == std::vector<std::string>{"all"} ||
+                std::ranges::count(expected.deployments, deployment) > 0,
+            fault::kWrongAudience);
     return Launch{subject_of(claims),
                   lti(claims, "context", "id"),
                   lti(claims, "context", "label"),

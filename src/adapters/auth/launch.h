@@ -32,7 +32,7 @@ struct Launch {
 
 struct ExpectedLaunch {
   std::string client_id;
-  std::vector<std::string> deployments;  // Empty allows any.
+  std::vector<std::string> deployments;  // "all" by itself allows any.
   std::string nonce;
 };
 

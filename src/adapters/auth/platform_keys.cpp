@@ -3,6 +3,7 @@
 #include <cjose/cjose.h>
 
 #include "adapters/auth/claims.h"
+#include "adapters/auth/jws.h"
 
 namespace convoy::auth {
 namespace {
@@ -28,12 +29,6 @@ std::string algorithm_for(const json& entry, const cjose_jwk_t* key) {
   if (type == "RSA" && cjose_jwk_get_keysize(key, nullptr) >= kLeastRsaBits) algorithm = "RS256";
   if (type == "EC" && entry.value("crv", "") == "P-256") algorithm = "ES256";
   return entry.value("alg", algorithm) == algorithm ? algorithm : "";
-}
-
-bool verifies(const Jwt& token, const cjose_jwk_t* key) {
-  const std::unique_ptr<cjose_jws_t, void (*)(cjose_jws_t*)> parsed(
-      cjose_jws_import(token.whole.data(), token.whole.size(), nullptr), cjose_jws_release);
-  return parsed && cjose_jws_verify(parsed.get(), key, nullptr);
 }
 
 }  // namespace
@@ -71,7 +66,7 @@ json PlatformKeys::signed_claims(const Jwt& token, std::uint64_t* signer) const 
   };
   require(std::ranges::any_of(keys_, fits), fault::kUnknownKey);
   const auto found = std::ranges::find_if(
-      keys_, [&](const Key& key) { return fits(key) && verifies(token, key.key.get()); });
+      keys_, [&](const Key& key) { return fits(key) && verifies(token.whole, key.key); });
   require(found != keys_.end(), fault::kBadSignature);
   if (signer != nullptr) *signer = found->name;
   json claims = token.read_claims();

@@ -26,7 +26,6 @@ std::string sealed(std::string_view secret, std::string_view token) {
 std::uint64_t name_of_student(std::string_view student) { return name_of(student); }
 
 std::uint64_t name_of_link(std::string_view token) {
-  if (token.find(kSealMark) != std::string_view::npos) return 0;
   token = token.substr(0, token.rfind('.'));
   return name_of(token.substr(token.find('.') + 1));
 }

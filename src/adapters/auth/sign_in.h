@@ -4,9 +4,10 @@
 #include <string>
 #include <string_view>
 
-// A sign-in is a token with a seal: "JWT~SEAL". An edge adds the seal at a launch, or when it is
-// first shown the JWT as a link. From then on the bare JWT, which a browser's history keeps, is
-// spent, while the sealed one expires and is withdrawn just as the bare one would have been.
+// A link is a JWT with the claim `link`, and opens nothing by itself. A sign-in is a link with a
+// seal: "JWT~SEAL". An edge adds the seal at a launch, or the first time that it is shown the link.
+// So the bare JWT, which a browser's history keeps, is then of no use, while the sealed one expires
+// and is withdrawn as any token is.
 
 namespace convoy::auth {
 
@@ -17,7 +18,6 @@ std::string sealed(std::string_view secret, std::string_view token);
 // What the store calls a student and a link. It keeps them, so they must never change. A link is
 // named by its claims alone, as one JWT's header and signature can be written in several ways.
 std::uint64_t name_of_student(std::string_view student);
-// 0 for a sealed token.
 std::uint64_t name_of_link(std::string_view token);
 
 }  // namespace convoy::auth

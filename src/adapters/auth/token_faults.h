@@ -55,15 +55,22 @@ inline constexpr TokenFault kNotALaunch{"not_a_launch",
     "This is not an LTI 1.3 resource link. Please tell your course's support."};
 inline constexpr TokenFault kUsedLink{"used_link",
     "This link has been used, and works only once. Open the lecture again from your course page."};
+inline constexpr TokenFault kOldLink{"old_link",
+    "This link is too old. Open the lecture again from your course page."};
+inline constexpr TokenFault kNotALink{"not_a_link",
+    "This address has a token that is not marked and dated as a link. Please tell your course's "
+    "support."};
+inline constexpr TokenFault kOnlyALink{"only_a_link",
+    "A link's token does nothing but sign in. Open the lecture again from your course page."};
 inline constexpr TokenFault kSignedOut{"signed_out",
     "You have been signed out. Open the lecture again from your course page, and tell your "
     "course's support if that does not help."};
 // clang-format on
 
-inline constexpr std::array kAll{kMissing,       kExpired,      kMalformed,     kTooLarge,
-                                 kUnknownKey,    kBadAlgorithm, kBadSignature,  kWrongIssuer,
-                                 kWrongAudience, kBadExpiry,    kNotYetValid,   kBadSubject,
-                                 kNoPermission,  kOtherBrowser, kPlatformError, kNotALaunch,
-                                 kWrongClock,    kNoKeys,       kUsedLink,      kSignedOut};
+inline constexpr std::array kAll{
+    kMissing,      kExpired,      kMalformed,     kTooLarge,   kUnknownKey,  kBadAlgorithm,
+    kBadSignature, kWrongIssuer,  kWrongAudience, kBadExpiry,  kNotYetValid, kBadSubject,
+    kNoPermission, kOtherBrowser, kPlatformError, kNotALaunch, kWrongClock,  kNoKeys,
+    kUsedLink,     kSignedOut,    kOldLink,       kNotALink,   kOnlyALink};
 
 }  // namespace convoy::auth::fault

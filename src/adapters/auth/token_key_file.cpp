@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <mutex>
-#include <unordered_set>
 
 #include "adapters/auth/claims.h"
 #include "adapters/auth/sign_in.h"
@@ -17,8 +16,6 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kLoggedBytesOfAField = 100;
-// The store has them all.
-constexpr std::size_t kMostUsedLinks = 100'000;
 
 }  // namespace
 
@@ -36,7 +33,6 @@ struct TokenKeyFile::Shared {
   TokenKeys keys;
   PlatformKeys platform;
   std::string seal_secret = crypto::random_bytes(32);
-  std::unordered_set<std::uint64_t> used_links;
   SignOuts sign_outs;
   std::uint64_t revision = 0;
   Time next_read{};
@@ -91,17 +87,6 @@ std::string TokenKeyFile::seal(std::string_view token) const {
   return sealed(secret, token);
 }
 
-void TokenKeyFile::note_used_link(std::uint64_t link) const {
-  const std::scoped_lock lock(shared_->mutex);
-  if (shared_->used_links.size() >= kMostUsedLinks) shared_->used_links.clear();
-  shared_->used_links.insert(link);
-}
-
-bool TokenKeyFile::knows_used(std::uint64_t link) const {
-  const std::scoped_lock lock(shared_->mutex);
-  return shared_->used_links.contains(link);
-}
-
 void TokenKeyFile::note_sign_outs(SignOuts sign_outs) const {
   const std::scoped_lock lock(shared_->mutex);
   shared_->sign_outs = std::move(sign_outs);
@@ -118,7 +103,6 @@ std::optional<TokenFault> TokenKeyFile::withdrawal(const Proof& proof) const {
   if (sign_out != shared.sign_outs.end() && proof.issued_us <= sign_out->second) {
     return fault::kSignedOut;
   }
-  if (shared.used_links.contains(proof.link)) return fault::kUsedLink;
   return std::nullopt;
 }
 
@@ -139,13 +123,17 @@ TokenVerdict TokenKeyFile::judge(std::string_view token, bool as_link) const {
       keys(monotonic_now()).verify_viewer(bare, std::chrono::system_clock::now(), platform_keys());
   if (auto* grant = std::get_if<Grant>(&verdict)) {
     const bool has_seal = bare.size() < token.size();
-    if (has_seal) grant->proof.link = 0;
+    const bool is_link = grant->proof.link != 0;
     const std::optional<TokenFault> withdrawn = withdrawal(grant->proof);
     if (has_seal && !crypto::equal_secrets(seal(bare), token)) {
       verdict = fault::kMalformed;
     } else if (has_seal && as_link) {
       verdict = fault::kUsedLink;
-    } else if (withdrawn && !(as_link && withdrawn == fault::kUsedLink)) {
+    } else if (as_link && (!is_link || grant->proof.issued_us == 0)) {
+      verdict = fault::kNotALink;
+    } else if (!as_link && is_link && !has_seal) {
+      verdict = fault::kOnlyALink;
+    } else if (withdrawn) {
       verdict = *withdrawn;
     }
   }

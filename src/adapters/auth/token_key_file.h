@@ -28,15 +28,14 @@ class TokenKeyFile {
   void seal_with(std::string secret) const;
   std::string seal(std::string_view token) const;
   // From now on these are refused. `sign_outs` replaces the last.
-  void note_used_link(std::uint64_t link) const;
-  bool knows_used(std::uint64_t link) const;
   void note_sign_outs(SignOuts sign_outs) const;
   // Why a grant that was given no longer holds. Its expiry is no reason.
   std::optional<TokenFault> withdrawal(const Proof& proof) const;
   // Rises whenever a key or a student's sign-ins may have been withdrawn.
   std::uint64_t revision() const;
 
-  // These read the clocks themselves. Whether a link has been used is left to the store.
+  // These read the clocks themselves. Only the first takes a link, and it takes nothing else.
+  // Whether that has been used is left to the store.
   TokenVerdict judge_link(std::string_view token) const;
   TokenVerdict judge_viewer(std::string_view token) const;
   AdminVerdict judge_admin(std::string_view token) const;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "adapters/auth/claims.h"
+#include "adapters/auth/jws.h"
 #include "adapters/auth/key_file.h"
 #include "adapters/auth/sign_in.h"
 #include "adapters/crypto/crypto.h"
@@ -15,6 +16,7 @@ using nlohmann::json;
 using Keys = std::vector<TokenKey>;
 
 constexpr std::size_t kMostCountersignatures = 4;
+constexpr std::size_t kSignatureLetters = 43;  // Of HS256.
 
 const char* name_of(Audience audience) {
   return audience == Audience::kAdmin ? "convoy-admin" : "convoy";
@@ -22,14 +24,11 @@ const char* name_of(Audience audience) {
 
 std::uint64_t name_of(const TokenKey& key) { return std::hash<std::string>()(key.secret); }
 
-std::string signature_of(const TokenKey& key, std::string_view content) {
-  return absl::WebSafeBase64Escape(crypto::hmac_sha256(key.secret, content));
-}
-
 // What is signed has three parts, so it is never a token's own signature.
 std::string countersignature(const TokenKey& key, std::string_view signer,
                              std::string_view claims) {
-  return signature_of(key, fmt::format("also.{}.{}", signer, claims));
+  return absl::WebSafeBase64Escape(
+      crypto::hmac_sha256(key.secret, fmt::format("also.{}.{}", signer, claims)));
 }
 
 // By the keys that signed before `signer`, for nodes whose file still ends with one of them.
@@ -66,15 +65,15 @@ std::string sign(const Keys& keys, Audience audience, const std::string& name, W
   claims.update({{"aud", name_of(audience)},
                  {"sub", name},
                  {"exp", std::chrono::system_clock::to_time_t(expiry)}});
-  const std::string encoded = absl::WebSafeBase64Escape(claims.dump());
+  const std::string payload = claims.dump();
   // An edge signs with a new key as soon as it has it, and the student goes on to other edges.
   if (claims.contains("launched_by")) {
-    if (json also = countersignatures(keys, *key, encoded); !also.empty()) {
+    if (json also = countersignatures(keys, *key, absl::WebSafeBase64Escape(payload));
+        !also.empty()) {
       header["also"] = std::move(also);
     }
   }
-  std::string token = absl::WebSafeBase64Escape(header.dump()) + "." + encoded;
-  token += "." + signature_of(*key, token);
+  std::string token = sign_jws(header, payload, shared_key(key->secret));
   if (token.size() > kMaxTokenBytes) {
     throw std::invalid_argument(
         fmt::format("a token may have {} bytes: name courses, or fewer lectures", kMaxTokenBytes));
@@ -88,8 +87,11 @@ const TokenKey& signer_of(const Jwt& token, const Keys& keys, Audience audience)
   require(token.header.value("alg", "") == "HS256", fault::kBadAlgorithm);
   const auto key = std::ranges::find(keys, token.header.value("kid", ""), &TokenKey::id);
   if (key == keys.end()) return countersigner(token, signing_key(keys, audience));
-  require(crypto::equal_secrets(signature_of(*key, token.signed_part), token.signature),
-          fault::kBadSignature);
+  // cjose ignores the last letter's two spare bits, which would give one token four spellings.
+  const bool canonical =
+      token.signature.size() == kSignatureLetters &&
+      std::string_view("AEIMQUYcgkosw048").find(token.signature.back()) != std::string_view::npos;
+  require(canonical && verifies(token.whole, shared_key(key->secret)), fault::kBadSignature);
   require(audience_of(key->id) == audience, fault::kWrongAudience);
   return *key;
 }
@@ -117,6 +119,22 @@ Grant read_grant(const json& claims) {
     grant.lectures->push_back(lecture.get<LectureId>());
   }
   return grant;
+}
+
+json claims_of(const Grant& grant, WallTime issued) {
+  json claims{{"lectures", grant.lectures ? json(*grant.lectures) : json("all")}};
+  // Finer than a second: each is a link of its own, and one made just after a sign-out is valid.
+  claims["iat"] = seconds_since_1970(issued);
+  if (!grant.courses.empty()) claims["courses"] = grant.courses;
+  if (grant.preview) claims["preview"] = true;
+  if (grant.teacher) claims["teacher"] = true;
+  if (grant.made_up) claims["made_up"] = true;
+  return claims;
+}
+
+// A launch's token is one even without the claim: browsers' histories hold such of 0.6.0.
+bool is_link(const json& claims) {
+  return claims.value("link", false) || claims.contains("launched_by");
 }
 
 json verified_claims(std::string_view text, const Keys& keys, const PlatformKeys& platform,
@@ -174,16 +192,16 @@ TokenKeys TokenKeys::generate() {
   return TokenKeys({random_token_key(Audience::kAdmin), random_token_key(Audience::kViewer)});
 }
 
-std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry,
-                                    const std::string& launched_by, const std::string& course_title,
-                                    WallTime issued) const {
-  json claims{{"lectures", grant.lectures ? json(*grant.lectures) : json("all")}};
-  // Finer than a second: each is a link of its own, and one made just after a sign-out is valid.
-  claims["iat"] = seconds_since_1970(issued);
-  if (!grant.courses.empty()) claims["courses"] = grant.courses;
-  if (grant.preview) claims["preview"] = true;
-  if (grant.teacher) claims["teacher"] = true;
-  if (grant.made_up) claims["made_up"] = true;
+std::string TokenKeys::issue_viewer(const Grant& grant, WallTime expiry) const {
+  return sign(keys_, Audience::kViewer, grant.student, expiry,
+              claims_of(grant, std::chrono::system_clock::now()));
+}
+
+std::string TokenKeys::issue_link(const Grant& grant, WallTime expiry,
+                                  const std::string& launched_by, const std::string& course_title,
+                                  WallTime issued) const {
+  json claims = claims_of(grant, issued);
+  claims["link"] = true;
   if (!course_title.empty()) claims["course_title"] = course_title;
   if (!launched_by.empty()) claims["launched_by"] = launched_by;
   return sign(keys_, Audience::kViewer, grant.student, expiry, std::move(claims));
@@ -202,7 +220,7 @@ TokenVerdict TokenKeys::verify_viewer(std::string_view token, WallTime now,
     Grant grant = read_grant(claims);
     grant.proof = {.key = key,
                    .student = name_of_student(grant.student),
-                   .link = name_of_link(token),
+                   .link = is_link(claims) ? name_of_link(token) : 0,
                    .issued_us = issue_time(claims, now),
                    .expiry_s = claims["exp"].get<std::uint64_t>()};
     return grant;

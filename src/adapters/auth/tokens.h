@@ -44,15 +44,18 @@ class TokenKeys {
   // Random keys that exist only in memory.
   static TokenKeys generate();
 
-  // Both throw std::invalid_argument for a token that would not verify. One that a platform's
-  // launch earned names its issuer, and is void under another, to whom the id means someone else.
-  std::string issue_viewer(const Grant& grant, WallTime expiry, const std::string& launched_by = {},
-                           const std::string& course_title = {},
-                           WallTime issued = std::chrono::system_clock::now()) const;
+  // These throw std::invalid_argument for a token that would not verify.
+  std::string issue_viewer(const Grant& grant, WallTime expiry) const;
+  // One that a platform's launch earned names its issuer, and is void under another, to whom the id
+  // means someone else.
+  std::string issue_link(const Grant& grant, WallTime expiry, const std::string& launched_by = {},
+                         const std::string& course_title = {},
+                         WallTime issued = std::chrono::system_clock::now()) const;
   std::string issue_admin(const std::string& name, WallTime expiry,
                           Scope scope = Scope::kMonitor) const;
 
-  // Neither kind of token passes for the other. The platform may sign for students too.
+  // Neither kind of token passes for the other. The platform may sign for students too. A link
+  // passes here, with its name in the proof.
   TokenVerdict verify_viewer(std::string_view token, WallTime now,
                              const PlatformKeys& platform = {}) const;
   AdminVerdict verify_admin(std::string_view token, WallTime now) const;

@@ -1,1 +1,2 @@
-convoy_library(commands convoy_auth convoy_backups convoy_cli convoy_config convoy_core convoy_crypto convoy_etcd convoy_ingest convoy_media convoy_net convoy_positions convoy_routing convoy_store convoy_uploads convoy_viewings)
+find_package(absl REQUIRED)
+convoy_library(commands convoy_auth convoy_backups convoy_cli convoy_config convoy_core convoy_crypto convoy_etcd convoy_ingest convoy_media convoy_net convoy_positions convoy_routing convoy_store convoy_uploads convoy_viewings absl::time)

@@ -7,6 +7,8 @@
 namespace convoy {
 
 net::Tls make_etcd_tls(const Config::Etcd& etcd) {
+  if (const std::string problem = check_etcd(etcd); !problem.empty())
+    throw std::runtime_error(problem);
   if (etcd.authority.empty()) return nullptr;
   if (etcd.certificate.empty()) return net::make_client_tls(etcd.authority);
   return net::make_identified_client_tls(etcd.authority,

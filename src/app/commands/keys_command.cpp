@@ -71,7 +71,8 @@ Command::Action define_token(CLI::App& app) {
     const Scope scope = options->admin ? Scope::kOperate : Scope::kMonitor;
     const std::string token = options->admin || options->monitor
                                   ? keys.issue_admin(options->name, expiry, scope)
-                                  : keys.issue_viewer(grant, expiry);
+                              : options->link ? keys.issue_link(grant, expiry)
+                                              : keys.issue_viewer(grant, expiry);
     std::cout << (options->link ? catalogue_link(config(), token) : token) << '\n';
     return 0;
   };

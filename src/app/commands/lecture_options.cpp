@@ -8,6 +8,7 @@
 
 #include "adapters/media/description.h"
 #include "adapters/media/disk_library.h"
+#include "adapters/uploads/shut_folders.h"
 #include "app/cli/config_option.h"
 #include "app/commands/cluster_inquiry.h"
 #include "base/config/no_config.h"
@@ -54,7 +55,10 @@ OpenStorage add_storage_options(CLI::App& app) {
 std::shared_ptr<const Storage> OpenStorage::operator()(Access access) const {
   const Config::Library library = folder->empty() ? config().library : Config::Library{*folder};
   if (library.folder.empty()) throw std::runtime_error("set library.folder, or pass --media");
-  if (access != Access::kRead) act_as_owner_of(library.folder);
+  if (access != Access::kRead) {
+    act_as_owner_of(library.folder);
+    uploads::shut_lectures_to_others(library.folder);
+  }
   std::shared_ptr<ClusterKnowledge> heeded;
   try {
     if (auto settings = access == Access::kWrite ? cluster() : std::nullopt)

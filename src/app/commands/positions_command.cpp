@@ -12,6 +12,7 @@
 #include "app/commands/layout_commands.h"
 #include "app/commands/ledger_file.h"
 #include "app/commands/ledger_notes.h"
+#include "app/commands/link_cut_off.h"
 #include "app/commands/store_console.h"
 #include "app/commands/student_viewings.h"
 #include "app/commands/tell_edges.h"
@@ -220,9 +221,12 @@ std::string restore(Console& console, const Config& config, const std::string& p
   }
   summary.preferred_issuer = id_of_issuer(config.platform.stored_issuer());
   console.session().note_progress(EventLoop::now());
-  return console.run(restore(
+  const std::optional<std::uint64_t> source = summary.store;
+  std::string message = console.run(restore(
       console.session(), ledger, std::move(summary), [&] { return file.next(); },
       std::random_device()(), options.lost));
+  refuse_links_after_restore(config, source);
+  return message;
 }
 
 Command::Action define(CLI::App& app) {

@@ -39,6 +39,11 @@ Passes::Sign pass_signer(const Config& config) {
   };
 }
 
+constexpr const char* kWhoseAreThePlainIds =
+    "the config has no platform.issuer, and the store, which release 0.3.1 began, cannot tell such "
+    "students from its first issuer's. If the saved places are this edge's students', set "
+    "platform.former_issuer = \"none\". If they are not, set it to any new name";
+
 constexpr std::array kShortages{Shortage::kSlots, Shortage::kProcessor, Shortage::kLink,
                                 Shortage::kCeiling, Shortage::kMedia};
 constexpr std::array kCauses{wire::Cause::kNoStreamServer, wire::Cause::kSlowStreamServer,
@@ -163,6 +168,7 @@ class EdgeService final : public Service {
   }
 
   void describe(Condition& condition) override {
+    if (positions_.awaits_operator()) throw std::runtime_error(kWhoseAreThePlainIds);
     if (edge_.viewers() > 0) proxy_.note_visitor();
     condition.trouble = lti_.clocks_differ()
                             ? "refuses launches, as its clock differs from the platform's"

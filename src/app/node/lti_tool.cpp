@@ -328,9 +328,9 @@ net::HttpResponse LtiTool::conclude(const Return& returned,
       launch.student, std::vector<LectureId>(), {course}, launch.teaches, launch.teaches};
   const std::string title = launch.course_title.size() <= kLongestTitle ? launch.course_title : "";
   const auth::WallTime expiry = std::chrono::system_clock::now() + platform_.hours * 1h;
-  const std::string token = tokens_.keys(net::EventLoop::now())
-                                .issue_viewer(grant, expiry, platform_.issuer, title,
-                                              login_time(returned.secret, tokens_));
+  const std::string token =
+      tokens_.keys(net::EventLoop::now())
+          .issue_link(grant, expiry, platform_.issuer, title, login_time(returned.secret, tokens_));
   const TokenVerdict standing = tokens_.judge_link(token);
   if (const auto* found = std::get_if<TokenFault>(&standing)) return refuse_token(*found);
   std::string next = "../" + query_for(launch);

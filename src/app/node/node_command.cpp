@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "adapters/uploads/shut_folders.h"
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 #include "app/node/node.h"
@@ -35,6 +36,9 @@ NodeConfig resolve(const Config& config, const std::string& name, const NodeConf
   }
   if (const std::string problem = check_zone(config, node); !problem.empty()) {
     throw std::runtime_error(fmt::format("{} {}", name, problem));
+  }
+  if (const std::string problem = check_doors(config, node); !problem.empty()) {
+    throw std::runtime_error(problem);
   }
   return node;
 }
@@ -99,6 +103,10 @@ Command::Action define_role(CLI::App& app, MakeService make_service) {
       return 0;
     }
     Node node(*name, config, resolve(config, *name, *flags), make_service);
+    if (flags->role != "store" && flags->role != "director") {
+      // The folder may be on a mount that hangs.
+      std::thread(uploads::shut_lectures_to_others, config.library.folder).detach();
+    }
     node.run();
     if (flags->role == "stream" || flags->role == "edge") exit_soon();
     return 0;

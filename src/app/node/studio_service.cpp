@@ -1,6 +1,5 @@
 #include <future>
 
-#include "adapters/auth/token_faults.h"
 #include "adapters/media/threads.h"
 #include "app/commands/tell_edges.h"
 #include "app/node/node_identity.h"
@@ -13,9 +12,6 @@
 namespace convoy::node {
 namespace {
 
-// Of a second each, so a store that is slow or restarting fails no request.
-constexpr int kTriesOfTheStore = 8;
-
 class StudioService final : public Service, LinkHandler {
  public:
   explicit StudioService(const Context& context)
@@ -26,7 +22,7 @@ class StudioService final : public Service, LinkHandler {
         platform_keys_(loop_, context.config.platform, tokens_),
         studio_(
             context.name, context.config,
-            {.judge = std::bind_front(&StudioService::judge, this),
+            {.judge = std::bind_front(&auth::TokenKeyFile::judge_viewer, tokens_),
              .withdrawal = [this](const Grant& grant) { return tokens_.withdrawal(grant.proof); },
              .hear_sign_outs = std::bind_front(&StudioService::hear_sign_outs, this),
              .enforce = std::bind_front(tell_edges_of_closing, context.config)}),
@@ -89,27 +85,6 @@ class StudioService final : public Service, LinkHandler {
         return answer->set_value();
       sign_outs_.catch_up(now, [answer] { answer->set_value(); });
     });
-  }
-
-  // Unlike a viewer, a teacher can wait to hear whether a link is spent.
-  TokenVerdict judge(std::string_view token) {
-    TokenVerdict verdict = tokens_.judge_viewer(token);
-    const auto* grant = std::get_if<Grant>(&verdict);
-    if (grant == nullptr || !grant->teacher || grant->proof.link == 0) return verdict;
-    const std::uint64_t link = grant->proof.link;
-    const auto question = [this, link](Time now, const auto& answer) {
-      store::find_link(now, store_, link, [answer](Time /*now*/, std::optional<bool> found) {
-        answer->set_value(found);
-      });
-    };
-    std::optional<bool> used;
-    for (int tries = 0; !used && tries < kTriesOfTheStore; ++tries)
-      used = ask_loop<std::optional<bool>>(question);
-    if (!used)
-      throw studio::Refusal(503, "unavailable", "the store cannot say whether this token is spent");
-    if (!*used) return verdict;
-    tokens_.note_used_link(link);
-    return auth::fault::kUsedLink;
   }
 
   net::EventLoop& loop_;

@@ -30,6 +30,9 @@ struct Range {
 constexpr Range kLinkRates{0.1, 10'000'000};
 using TextCheck = std::string (*)(const std::string&);
 
+// The word "all" is read as a list of that word.
+struct ListOrAll {};
+
 std::string any_text(const std::string& /*text*/) { return {}; }
 
 std::string check_role(const std::string& role) {
@@ -75,6 +78,7 @@ void for_each_setting(auto& config, auto&& setting) {
   setting("etcd", "authority", config.etcd.authority);
   setting("etcd", "certificate", config.etcd.certificate);
   setting("etcd", "private_key", config.etcd.private_key);
+  setting("etcd", "allow_open", config.etcd.allow_open);
   setting("proxy", "url", config.proxy.url, check_proxy_url);
   setting("platform", "issuer", config.platform.issuer, any_text);
   setting("platform", "former_issuer", config.platform.former_issuer, any_text);
@@ -82,13 +86,14 @@ void for_each_setting(auto& config, auto&& setting) {
   setting("platform", "authority", config.platform.authority);
   setting("platform", "client_id", config.platform.client_id, any_text);
   setting("platform", "login_url", config.platform.login_url, check_platform_url);
-  setting("platform", "deployments", config.platform.deployments, any_text);
+  setting("platform", "deployments", config.platform.deployments, ListOrAll());
   setting("platform", "course", config.platform.course, check_course_field);
   setting("platform", "hours", config.platform.hours, Range{1, 744});
   setting("keys", "folder", config.keys.folder);
   setting("tls", "certificate", config.tls.certificate);
   setting("tls", "private_key", config.tls.private_key);
   setting("tls", "authority", config.tls.authority);
+  setting("tls", "allow_plain_text", config.tls.allow_plain_text);
   setting("library", "folder", config.library.folder);
   setting("library", "bucket", config.library.bucket, any_text);
   setting("library", "bucket_region", config.library.bucket_region, any_text);
@@ -211,6 +216,12 @@ class Reader {
     for (const toml::node& item : *node.as_array()) read(item, items.emplace_back(), check);
   }
 
+  void read(const toml::node& node, std::vector<std::string>& items, ListOrAll /*rule*/) const {
+    if (node.is_array()) return read(node, items, any_text);
+    if (node.value_or(std::string()) != "all") fail(node, R"(must be a list, or "all")");
+    items = {"all"};
+  }
+
   fs::path folder_;
   std::string key_;
 };
@@ -227,6 +238,8 @@ void apply_variable(std::string_view section, const char* key, Value& value, Rul
   if (text == nullptr) return;
   std::ostringstream line;
   if constexpr (std::is_constructible_v<Value, std::string>) {
+    line << toml::table{{key, text}};
+  } else if ((std::is_same_v<Rule, ListOrAll> || ...) && std::string_view(text) == "all") {
     line << toml::table{{key, text}};
   } else {
     if (requires { value.front(); } && !boost::trim_copy(std::string(text)).starts_with('[')) {
@@ -514,6 +527,11 @@ bool is_wildcard(const Address& address) {
   return host_of(address) == "0.0.0.0" || host_of(address) == "[::]";
 }
 
+bool is_loopback(const Address& address) {
+  static const std::regex shape(R"(localhost|127(\.\d{1,3}){3}|\[::1\])");
+  return std::regex_match(host_of(address), shape);
+}
+
 std::string check_address(const std::string& address) {
   static const std::regex shape(R"((?:[\w.-]{1,253}|\[[0-9a-fA-F:.]{2,45}\]):(\d{1,5}))");
   std::smatch parts;
@@ -535,6 +553,30 @@ std::string check_zone(const Config& config, const NodeConfig& node) {
         return !named.second.zone.empty();
       });
   return zoned && node.role != "studio" ? "needs `zone` or --zone, as the config names zones" : "";
+}
+
+std::string check_doors(const Config& config, const NodeConfig& node) {
+  if (node.role == "director") return check_etcd(config.etcd);
+  if (node.role != "edge" && node.role != "studio") return {};
+  if (!is_loopback(node.listen) && config.tls.certificate.empty() && config.proxy.url.empty() &&
+      !config.tls.allow_plain_text) {
+    return fmt::format(
+        "tokens would reach {} in plain text: set tls.certificate and tls.private_key, or "
+        "proxy.url, or else tls.allow_plain_text = true",
+        node.listen);
+  }
+  if (node.role == "edge" && !config.platform.client_id.empty() &&
+      config.platform.deployments.empty()) {
+    return R"(platform.client_id needs platform.deployments: the tool's deployment ids, such as )"
+           R"(["1"], or "all" if no two deployments can have courses with the same id)";
+  }
+  return {};
+}
+
+std::string check_etcd(const Config::Etcd& etcd) {
+  if (!etcd.certificate.empty() || etcd.allow_open) return {};
+  return "an etcd that asks for no certificate is open to whoever reaches it: set etcd.authority, "
+         "etcd.certificate and etcd.private_key, or else etcd.allow_open = true";
 }
 
 std::string check_node_name(const std::string& name) {

@@ -56,6 +56,7 @@ struct Config {
     std::filesystem::path authority;
     std::filesystem::path certificate;
     std::filesystem::path private_key;
+    bool allow_open = false;  // One that asks its clients for no certificate.
   } etcd;
   struct Proxy {
     std::string url;
@@ -67,7 +68,7 @@ struct Config {
     std::filesystem::path authority;
     std::string client_id;
     std::string login_url;
-    std::vector<std::string> deployments;
+    std::vector<std::string> deployments;  // "all" by itself stands for any.
     std::string course = "id";
     std::uint32_t hours = 12;
 
@@ -83,6 +84,7 @@ struct Config {
     std::filesystem::path certificate;
     std::filesystem::path private_key;
     std::filesystem::path authority;
+    bool allow_plain_text = false;  // Beyond loopback.
   } tls;
   struct Library {
     std::filesystem::path folder;
@@ -159,11 +161,17 @@ std::string format_config(const Config& config, const std::filesystem::path& fol
 std::string host_of(const Address& address);
 int port_of(const Address& address);
 bool is_wildcard(const Address& address);
+// False for any name but localhost, wherever it leads today.
+bool is_loopback(const Address& address);
 
 // Each returns what is wrong with the value, or an empty string.
 std::string check_address(const std::string& address);
 std::string check_node_name(const std::string& name);
 // Of a node that is about to start, with its flags applied.
 std::string check_zone(const Config& config, const NodeConfig& node);
+// Likewise: which door it would leave open, and the settings that shut or allow that.
+std::string check_doors(const Config& config, const NodeConfig& node);
+// Of whoever is about to use etcd.
+std::string check_etcd(const Config::Etcd& etcd);
 
 }  // namespace convoy

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/core/library.h"
+#include "base/core/time.h"
 
 namespace convoy {
 
@@ -16,7 +17,7 @@ namespace convoy {
 struct Proof {
   std::uint64_t key = 0;  // Names the key within this process.
   std::uint64_t student = 0;
-  std::uint64_t link = 0;       // 0 if it cannot be used as a link.
+  std::uint64_t link = 0;       // 0 if it is no link.
   std::uint64_t issued_us = 0;  // Since 1970. 0 if it does not say.
   std::uint64_t expiry_s = 0;
 };
@@ -30,7 +31,8 @@ struct Grant {
   bool teacher = false;  // It may add and change the lectures of its courses.
   bool made_up = false;  // A load test's student, who is in no teacher's figures.
   Proof proof;
-  std::string zone;  // The one whose networks list the bearer's address, if any.
+  std::string zone;       // The one whose networks list the bearer's address, if any.
+  Time expires = kNever;  // On the edge's monotonic clock, once it has a connection.
 
   bool names(LectureId lecture) const {
     return !lectures || std::ranges::count(*lectures, lecture) != 0;

@@ -141,6 +141,10 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   if (viewer.group && viewer.group->lecture != play.lecture) {
     return expel(now, viewer, {"malformed", "one connection serves one lecture"});
   }
+  if (const auto error = Entitlements::lapse(now, viewer, origin_of(play) == Origin::kStart)) {
+    sender_.tell(now, viewer, *error);
+    return close_all({viewer.link});
+  }
   if (auto* observer = sender_.observer()) observer->on_play(now, viewer, play);
   viewers_.insert(standbys_.extract(viewer.link));
   index_[viewer.link] = &viewer;

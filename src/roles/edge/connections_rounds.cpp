@@ -175,6 +175,10 @@ bool Connections::check_connection(Time now, Viewer& viewer) {
   if (has_backlog(network_, viewer)) ++conduct.seconds_backlogged_;
   if (!viewer.writer) return viewer.request || now < conduct.asks_by_;
   if (now - conduct.last_heard_ > kSilentViewer) return false;
+  if (const auto error = Entitlements::lapse(now, viewer, false)) {
+    sender_.tell(now, viewer, *error);
+    return false;
+  }
   if (conduct.seconds_backlogged_ >= kSecondsOfBacklog && viewer.fed()) {
     // The player reads this only once the backlog has gone, so it need not wait any longer.
     plays_.detach(now, viewer, wire::DetachReason::kSlowReader, {});

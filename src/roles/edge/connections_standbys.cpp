@@ -19,7 +19,8 @@ void Connections::handle(Time now, Viewer& viewer, const wire::StandBy& standby)
   if (viewer.group) return expel(now, viewer, {"malformed", "stand_by comes before any play"});
   // The connection outlives its token, so it may serve only what that opens now.
   const std::optional<LectureInfo> lecture = library_.find(standby.lecture);
-  if (!lecture || !viewer.grant.allows(standby.lecture, lecture->courses) ||
+  if (Entitlements::lapse(now, viewer, true) || !lecture ||
+      !viewer.grant.allows(standby.lecture, lecture->courses) ||
       !viewer.grant.finds_open(standby.lecture, *lecture)) {
     return close_all({viewer.link});
   }

@@ -33,6 +33,14 @@ std::uint64_t Entitlements::pass_id(const Viewer& viewer) {
              viewer.place.since() / 1ms);
 }
 
+std::optional<wire::Error> Entitlements::lapse(Time now, const Viewer& viewer,
+                                               bool begins_viewing) {
+  const Duration grace = viewer.group && !begins_viewing ? 24h : 0h;
+  if (now - grace < viewer.grant.expires) return std::nullopt;
+  return wire::Error{"unauthorized",
+                     "Your sign-in has expired. Open the lecture again from your course page."};
+}
+
 // A pass is known by its first time, so no two of a student's may have the same.
 Pass Entitlements::new_pass(Duration clock, const StudentId& student, Frame frame) {
   // The cluster's clock may be corrected backwards a little.

@@ -22,6 +22,9 @@ class Entitlements {
   static bool is_rival(const Viewer& other, const Viewer& viewer);
   // The same on every edge, and through every renewal. Requires that the viewer has asked to play.
   static std::uint64_t pass_id(const Viewer& viewer);
+  // The error that ends the connection, if its token has expired. No lecture stops at an expiry, so
+  // a viewing that is under way goes on for a day. None begins.
+  static std::optional<wire::Error> lapse(Time now, const Viewer& viewer, bool begins_viewing);
   // The pass for `admitted`, if the viewer is owed frames from now on.
   std::string on_admitted(Time now, Viewer& viewer, const Viewer::Request& request);
   // Once a second for each admitted viewer.

@@ -14,12 +14,14 @@ constexpr Duration kLookAgainAfter = 20ms;
 }  // namespace
 
 IssuerStore::IssuerStore(StoreClient& client, const std::string& issuer)
-    : client_(client), issuer_(id_of_issuer(issuer)), first_{issuer_} {}
+    : client_(client), issuer_(id_of_issuer(issuer)), named_(!issuer.empty()), first_{issuer_} {}
 
 Task<> IssuerStore::look(Time now) {
   next_look_ = now + kLookAgainAfter;
   const IssuerAnswer answer = co_await find_first_issuer(now, client_, first_);
   if (!answer.first) co_return;
+  awaits_operator_ = !named_ && answer.first->id != issuer_ && answer.first->shares_with_no_issuer;
+  if (awaits_operator_) co_return;
   first_ = *answer.first;
   known_in_ = client_.layout().store;
   if (!first_.gives_plain_ids_to(issuer_)) {

@@ -19,6 +19,9 @@ class IssuerStore final : public PositionStore, public Actor {
   WallTime clock(Time now, const PositionKey& key) const override;
   WallTime least_clock(Time now, const PositionKey& key) const override;
   Time poll(Time now) override;
+  // There is no issuer, and the store cannot tell such students from those of its first issuer.
+  // Every operation then fails.
+  bool awaits_operator() const { return awaits_operator_; }
 
  private:
   struct Waiting {
@@ -34,6 +37,8 @@ class IssuerStore final : public PositionStore, public Actor {
 
   StoreClient& client_;
   IssuerId issuer_;
+  bool named_;  // If only as kNoIssuer.
+  bool awaits_operator_ = false;
   FirstIssuer first_;                      // It is also what this would have a new store choose.
   std::optional<std::uint64_t> known_in_;  // The store that chose it.
   Task<> looking_;

@@ -10,8 +10,13 @@ namespace {
 using Result = PositionStore::Result;
 using enum PositionStore::Urgency;
 
-// No student's id has a control character.
-PositionKey key_of_link(std::uint64_t link) { return {fmt::format("\037link {:016x}", link)}; }
+// A fact only grows, and a cut-off may be moved back. So each is an entry with the next number.
+PositionKey key_of_cut_offs() { return {"\037link cut-offs"}; }
+
+std::pair<std::uint64_t, WallTime> latest_cut_off(const Result& held) {
+  if (!held.fact || held.fact->entries.empty()) return {};
+  return *held.fact->entries.rbegin();
+}
 
 // A day more, for the edges' clocks.
 Day last_day_of_link(std::uint64_t expiry_s) { return static_cast<Day>(expiry_s * 1s / 24h + 1); }
@@ -56,6 +61,8 @@ struct Race {
 
 }  // namespace
 
+// No student's id has a control character.
+PositionKey key_of_link(std::uint64_t link) { return {fmt::format("\037link {:016x}", link)}; }
 PositionKey key_of_sign_outs() { return {"\037sign-outs"}; }
 
 void use_link(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
@@ -85,14 +92,30 @@ void keep_link_used(Time now, PositionStore& store, std::uint64_t link, std::uin
                });
 }
 
-// One replica's word shows that a link has been opened. Only a quorum's shows that it has not.
-void find_link(Time now, PositionStore& store, std::uint64_t link,
-               std::function<void(Time, std::optional<bool>)> done) {
-  store.submit(now, {key_of_link(link), {}, kSoon},
-               [done = std::move(done)](Time then, const Result& result) {
-                 const bool used = result.fact || result.fact_seen;
-                 done(then, used || result.quorum ? std::optional(used) : std::nullopt);
-               });
+void find_link_cut_off(Time now, PositionStore& store,
+                       std::function<void(Time, std::optional<WallTime>)> done) {
+  store.submit(now, {key_of_cut_offs()}, [done = std::move(done)](Time then, const Result& held) {
+    done(then, held.quorum ? std::optional(latest_cut_off(held).second) : std::nullopt);
+  });
+}
+
+Task<WallTime> find_link_cut_off(Session& session) {
+  co_await session.find_layout();
+  session.set_activity("waiting for a quorum of the shard that has the cut-off for links");
+  const Result held = co_await session.ask(key_of_cut_offs());
+  co_return latest_cut_off(held).second;
+}
+
+Task<WallTime> set_link_cut_off(Session& session, std::optional<WallTime> time) {
+  co_await session.find_layout();
+  session.set_activity("waiting for a quorum of the shard that has the cut-off for links");
+  const PositionKey key = key_of_cut_offs();
+  const Result held = co_await session.ask(key);
+  Fact order;
+  order.entries[latest_cut_off(held).first + 1] = time.value_or(session.clock(session.now, key));
+  const std::optional<Written> written = std::move(order);
+  const Result after = co_await session.ask(key, written);
+  co_return latest_cut_off(after).second;
 }
 
 void share_sign_outs(Time now, PositionStore& store, SignOuts known,

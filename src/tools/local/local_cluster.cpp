@@ -60,6 +60,7 @@ LocalCluster::LocalCluster(const fs::path& folder, fs::path program)
     config_.keys.folder = folder_ / "keys";
     config_.library.folder = folder_ / "library";
   }
+  config_.etcd.allow_open = config_.etcd.certificate.empty();  // Its own, on loopback.
   auth::KeyFolder{config_.keys.folder}.create_missing();
   if (config_.library.folder == folder_ / "library" && config_.library.bucket.empty()) {
     fs::create_directories(config_.library.folder / "lectures");
@@ -69,8 +70,8 @@ LocalCluster::LocalCluster(const fs::path& folder, fs::path program)
 void LocalCluster::use_tls(bool on) {
   const auth::KeyFolder keys{config_.keys.folder};
   if (!config_.tls.certificate.empty() && config_.tls.certificate != keys.certificate()) return;
-  config_.tls =
-      on ? Config::Tls{keys.certificate(), keys.private_key(), keys.certificate()} : Config::Tls{};
+  config_.tls.certificate = config_.tls.authority = on ? keys.certificate() : fs::path();
+  config_.tls.private_key = on ? keys.private_key() : fs::path();
 }
 
 void LocalCluster::grow_to(const ClusterShape& shape) {

@@ -60,7 +60,7 @@ void print_links(LocalCluster& cluster, const UpOptions& options) {
   const Config& config = cluster.config();
   const std::string viewer_token =
       auth::TokenKeys::load(auth::KeyFolder{config.keys.folder}.token_keys())
-          .issue_viewer({"local-student"}, std::chrono::system_clock::now() + kLinkLifetime);
+          .issue_link({"local-student"}, std::chrono::system_clock::now() + kLinkLifetime);
   std::cout
       << fmt::format(
              "\nConvoy is up, with {} processes. Ctrl-C stops it.\n\n"

@@ -42,7 +42,8 @@ struct Platform : testing::Test {
     return own.verify_viewer(signer.sign(token, patch), kNow, keys);
   }
 
-  std::variant<Launch, TokenFault> launch(const json& patch) {
+  std::variant<Launch, TokenFault> launch(const json& patch,
+                                          const std::vector<std::string>& deployments = {"1"}) {
     const json claims{{"iss", kIssuer},
                       {"aud", "tool"},
                       {"sub", "ada"},
@@ -53,7 +54,7 @@ struct Platform : testing::Test {
                       {lti("deployment_id"), "1"},
                       {lti("resource_link"), {{"id", 5}}},
                       {lti("context"), {{"id", 17}, {"label", "ALG"}}}};
-    return verify_launch(rsa.sign(claims, patch), keys, {"tool", {"1"}, "once"}, kNow);
+    return verify_launch(rsa.sign(claims, patch), keys, {"tool", deployments, "once"}, kNow);
   }
 };
 
@@ -65,6 +66,12 @@ TEST_F(Platform, SignsTokensWithEitherAlgorithmForANumberedStudentAndACourse) {
     EXPECT_FALSE(grant.allows(100'000, Courses{"18"}));
     EXPECT_FALSE(grant.allows(100'000, Courses()));
   }
+}
+
+TEST_F(Platform, LaunchesFromAnyDeploymentOnlyIfTheSettingSaysAll) {
+  const json other{{lti("deployment_id"), "2"}};
+  EXPECT_TRUE(std::holds_alternative<TokenFault>(launch(other, {})));
+  EXPECT_TRUE(std::holds_alternative<Launch>(launch(other, {"all"})));
 }
 
 TEST_F(Platform, GivesAPreviewOnlyToThoseWhoTeachTheCourse) {
@@ -132,7 +139,7 @@ TEST_F(Platform, CanWithdrawItsLastKey) {
 }
 
 TEST_F(Platform, ALaunchesTokenIsVoidUnderAnotherIssuer) {
-  const std::string launched = own.issue_viewer({"17"}, kNow + 1h, kIssuer);
+  const std::string launched = own.issue_link({"17"}, kNow + 1h, kIssuer);
   EXPECT_EQ(outcome(own.verify_viewer(launched, kNow, PlatformKeys(kIssuer))), "accepted");
   EXPECT_EQ(outcome(own.verify_viewer(launched, kNow, PlatformKeys("https://other.example.edu"))),
             "wrong_issuer");

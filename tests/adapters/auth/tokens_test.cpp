@@ -171,16 +171,15 @@ TEST_F(Tokens, ThatAreRefusedAreCountedByReasonAndLoggedWithoutTheirSecrets) {
 struct SignIns : Tokens {
   TokenKeyFile file{folder.token_keys()};
   WallTime expiry = std::chrono::system_clock::now() + 1h;
-  std::string token = keys.issue_viewer({"ada"}, expiry);
+  std::string token = keys.issue_link({"ada"}, expiry);
 
-  Proof proof_of(const std::string& text) { return std::get<Grant>(file.judge_viewer(text)).proof; }
+  Proof proof_of(const std::string& text) { return std::get<Grant>(file.judge_link(text)).proof; }
 };
 
 TEST_F(SignIns, OutliveTheirLinkWhichNoRewritingRevives) {
   const std::string sign_in = file.seal(token);
   const std::string another = keys.issue_viewer({"ada"}, expiry);
-  file.note_used_link(proof_of(token).link);
-  EXPECT_EQ(outcome(file.judge_viewer(token)), "used_link");
+  EXPECT_EQ(outcome(file.judge_viewer(token)), "only_a_link");
   EXPECT_EQ(outcome(file.judge_viewer(sign_in)), "accepted");
   EXPECT_EQ(outcome(file.judge_viewer(another)), "accepted");
   EXPECT_EQ(outcome(file.judge_link(sign_in)), "used_link");
@@ -189,6 +188,22 @@ TEST_F(SignIns, OutliveTheirLinkWhichNoRewritingRevives) {
     EXPECT_EQ(outcome(file.judge_viewer(forged)), "malformed") << forged;
   }
   EXPECT_EQ(name_of_link("a.claims.b"), name_of_link("other.claims.signature"));
+}
+
+TEST_F(SignIns, ComeOnlyFromATokenThatIsMarkedAndDatedAsALink) {
+  const std::time_t now = std::time(nullptr);
+  const auto with = [&](json claims) {
+    claims["exp"] = now + 3600;
+    return sign_patched(claims.dump().c_str());
+  };
+  EXPECT_EQ(outcome(file.judge_link(with({{"link", true}, {"iat", now}}))), "accepted");
+  for (const json& claims : {json{{"iat", now}}, json{{"link", false}, {"iat", now}},
+                             json{{"link", true}}, json{{"link", true}, {"iat", now + 3000}}}) {
+    EXPECT_EQ(outcome(file.judge_link(with(claims))), "not_a_link") << claims;
+  }
+  EXPECT_EQ(outcome(file.judge_viewer(with({{"link", true}}))), "only_a_link");
+  EXPECT_EQ(outcome(file.judge_viewer(with({{"link", "true"}}))), "malformed");
+  EXPECT_EQ(outcome(file.judge_viewer(with({{"launched_by", ""}}))), "only_a_link");
 }
 
 TEST_F(SignIns, HaveNamesThatNeverChange) {
@@ -306,7 +321,7 @@ TEST_F(Tokens, OfALaunchWorkWhereANewKeyHasNotArrivedButNotOnceItIsRetired) {
   const PlatformKeys platform("https://courses.example.edu");
   const auto now_on_disk = [&] { return TokenKeys::load(folder.token_keys()); };
   const auto launch = [&](const char* student) {
-    return now_on_disk().issue_viewer({student}, kLater, platform.issuer());
+    return now_on_disk().issue_link({student}, kLater, platform.issuer());
   };
   const std::string second = folder.add_token_key();
   const std::string token = launch("ada");

@@ -151,6 +151,43 @@ TEST_F(ConfigTest, APlatformsKeysMustComeOverHttps) {
   expect_refused(start + "'https://a.edu/keys'\nclient_id = 'b'", "go together");
 }
 
+TEST_F(ConfigTest, NoTokenTravelsInPlainTextBeyondLoopbackUnlessASettingAllowsIt) {
+  for (const char* role : {"edge", "studio"}) {
+    for (const char* near : {"127.0.0.1:1", "127.3.1.1:1", "localhost:1", "[::1]:1"})
+      EXPECT_EQ(check_doors({}, {.role = role, .listen = near}), "") << near;
+    for (const char* far : {"0.0.0.0:1", "[::]:1", "10.0.0.1:1", "127.0.0.1.example.edu:1"}) {
+      const NodeConfig node{.role = role, .listen = far};
+      EXPECT_THAT(check_doors({}, node), HasSubstr("tls.allow_plain_text")) << far;
+      for (const char* text : {"tls = {certificate = 'a', private_key = 'b'}",
+                               "proxy.url = 'https://a.edu'", "tls.allow_plain_text = true"}) {
+        EXPECT_EQ(check_doors(load(text), node), "") << text;
+      }
+    }
+  }
+}
+
+TEST_F(ConfigTest, AToolNeedsItsDeploymentsOrTheWordAll) {
+  const NodeConfig edge{.role = "edge", .listen = "127.0.0.1:1"};
+  const std::string tool =
+      "[platform]\nissuer = 'a'\nkeys_url = 'https://a/'\nlogin_url = 'https://a/'\n"
+      "client_id = 'b'\n";
+  for (const char* none : {"", "deployments = []"})
+    EXPECT_THAT(check_doors(load(tool + none), edge), HasSubstr("needs platform.deployments"));
+  for (const char* some : {"deployments = ['1']", "deployments = 'all'"})
+    EXPECT_EQ(check_doors(load(tool + some), edge), "");
+  expect_refused(tool + "deployments = '1'", R"(must be a list, or "all")");
+  setenv("CONVOY_PLATFORM_DEPLOYMENTS", "all", 1);
+  EXPECT_THAT(load(tool).platform.deployments, ElementsAre("all"));
+}
+
+TEST_F(ConfigTest, ADirectorUsesNoOpenEtcdUnlessASettingAllowsIt) {
+  const NodeConfig director{.role = "director", .listen = "127.0.0.1:1"};
+  for (const char* open : {"", "etcd.authority = 'a'"})
+    EXPECT_THAT(check_doors(load(open), director), HasSubstr("etcd.allow_open"));
+  EXPECT_EQ(check_doors(load("etcd.allow_open = true"), director), "");
+  EXPECT_EQ(check_doors(load_config(PACKAGED_CONFIG), director), "");
+}
+
 TEST_F(ConfigTest, WhatIsWrittenReadsBackAndCanMoveWithItsFolder) {
   Config config;
   config.keys.folder = folder_ / "keys/a \"b\".key";

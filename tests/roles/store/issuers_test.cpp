@@ -46,6 +46,7 @@ class Platform {
     EXPECT_TRUE(result.quorum);
     return result.place();
   }
+  bool awaits_operator() const { return store_.awaits_operator(); }
 
  private:
   PositionStore::Result await(const std::function<void(Time, PositionStore::Callback)>& begin) {
@@ -114,19 +115,24 @@ TEST(Issuers, TheFirstKeepsWhatEarlierReleasesStoredAndNoOtherSeesIt) {
 }
 
 // journal/bugs/K35-no-issuer-shares-first-issuers-places.md
-TEST(KnownBug, InAStoreOf031APlatformWithNoIssuerSeesTheFirstIssuersPlaces) {
+TEST(Issuers, InAStoreOf031APlatformWithNoIssuerWaitsForTheOperatorsWord) {
   StoreCluster cluster(2);
   claim_as_an_earlier_release(cluster, kOld);
   Platform(cluster, kOld).save(100);
   EXPECT_EQ(Platform(cluster, kNew).place(), std::nullopt);
-  EXPECT_EQ(Platform(cluster, "").place(), 100U) << "it is mended";
+  Platform unnamed(cluster, "");
+  EXPECT_FALSE(unnamed.read().quorum);
+  EXPECT_FALSE(unnamed.try_to_save(500).quorum);
+  EXPECT_TRUE(unnamed.awaits_operator());
+  EXPECT_EQ(Platform(cluster, "any new name").place(), std::nullopt);
+  EXPECT_EQ(Platform(cluster, kOld).place(), 100U);
 }
 
 TEST(Issuers, APlatformWithNoIssuerKeepsWhatItStoredAfter031HadChosenAnother) {
   StoreCluster cluster(2);
   claim_as_an_earlier_release(cluster, kOld);
   cluster.write(kSeventeen, testing::record(1, 100));
-  EXPECT_EQ(Platform(cluster, "").place(), 100U);
+  EXPECT_EQ(Platform(cluster, "none").place(), 100U);
 }
 
 TEST(Issuers, APlatformWithNoIssuerIsKeptApartToo) {

@@ -6,6 +6,7 @@ const REFUSALS: Record<string, string> = {
   missing: "No has iniciado sesión.",
   expired: "Tu sesión ha caducado.",
   used_link: "Este enlace ya se usó, y solo funciona una vez.",
+  old_link: "Este enlace es demasiado antiguo.",
   signed_out: "Se ha cerrado tu sesión.",
 };
 

@@ -6,6 +6,7 @@ const REFUSALS: Record<string, string> = {
   missing: "Você não iniciou uma sessão.",
   expired: "Sua sessão expirou.",
   used_link: "Este link já foi usado e só funciona uma vez.",
+  old_link: "Este link é antigo demais.",
   signed_out: "Sua sessão foi encerrada.",
 };
 

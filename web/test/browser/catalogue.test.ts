@@ -25,7 +25,7 @@ after(async () => {
 
 async function open(context: TestContext, query = "", script?: string): Promise<Viewer> {
   const token = await cluster.convoy("token", `student-${++students}`);
-  const url = `${cluster.origin}/${query}#token=${token}`;
+  const url = `${cluster.origin}/${query}#token=${cluster.link(token)}`;
   const viewer = await Viewer.open(browser, url, { script });
   context.after(() => viewer.close());
   return viewer;

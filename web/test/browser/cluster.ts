@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { createHmac } from "node:crypto";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import http from "node:http";
 import https from "node:https";
@@ -85,6 +87,19 @@ export class Cluster {
   async convoy(...words: string[]): Promise<string> {
     const config = join(this.folder, "convoy.toml");
     return (await run(CONVOY, [...words, "--config", config])).stdout.trim();
+  }
+
+  /** The same claims as a link's token, signed as a course's own site would. */
+  link(token: string): string {
+    const [header, claims] = token
+      .split(".", 2)
+      .map((part) => JSON.parse(Buffer.from(part, "base64url").toString()) as { kid?: string });
+    const keys = readFileSync(this.path("keys/token.keys"), "utf8");
+    const secret = new RegExp(`^${header!.kid} (.*)$`, "m").exec(keys)![1]!;
+    const content = [header, { ...claims, link: true }]
+      .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
+      .join(".");
+    return `${content}.${createHmac("sha256", secret).update(content).digest("base64url")}`;
   }
 
   /** Makes a 30 fps MP4 whose picture is the number of the 25 fps frame, as bars. */

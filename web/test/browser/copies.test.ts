@@ -56,7 +56,7 @@ async function open(
   const token = await cluster.convoy("token", `student-${++students}`);
   const viewer = await Viewer.open(
     browser,
-    `${cluster.origin}/?lecture=${query}#token=${token}`,
+    `${cluster.origin}/?lecture=${query}#token=${cluster.link(token)}`,
     options,
   );
   context.after(() => viewer.close());

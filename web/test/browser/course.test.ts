@@ -67,7 +67,7 @@ async function open(
   const token = await cluster.convoy("token", student, "--course", course);
   const viewer = await Viewer.open(
     browser,
-    `${cluster.origin}/${options.query ?? ""}#token=${token}`,
+    `${cluster.origin}/${options.query ?? ""}#token=${cluster.link(token)}`,
     options,
   );
   context.after(() => viewer.close());

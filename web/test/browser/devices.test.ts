@@ -64,7 +64,7 @@ test("the screen stays awake while it plays, and the system's controls work", as
 
 test("a browser with no AudioDecoder plays the sound, in step, on either page", async (t) => {
   const script = "delete window.AudioDecoder";
-  const address = `${cluster.origin}/?lecture=${lecture}#token=${await newToken()}`;
+  const address = `${cluster.origin}/?lecture=${lecture}#token=${cluster.link(await newToken())}`;
   const catalogue = await Viewer.open(browser, address, { script });
   t.after(() => catalogue.close());
   for (const viewer of [catalogue, await embed(t, { script })]) {

@@ -307,7 +307,9 @@ test("a link to a hidden lecture tells the course's students that it is not rele
   await page.check("[value=never]");
   await press(page, "Save release", "Saved.");
   const token = await cluster.convoy("token", "ada", "--course", course);
-  await page.goto(`${cluster.origin}/?lecture=${(await lectureOf(course)).id}#token=${token}`);
+  await page.goto(
+    `${cluster.origin}/?lecture=${(await lectureOf(course)).id}#token=${cluster.link(token)}`,
+  );
   await page.getByText("has not been released yet").first().waitFor();
 });
 

@@ -203,7 +203,7 @@ test("a change of volume leaves the speed that another player has remembered", a
 
 test("the catalogue opens a lecture in a frame that is denied channels to other tabs", async (t) => {
   const script = `window.BroadcastChannel = function () { throw new DOMException("", "SecurityError") }`;
-  const address = `${cluster.origin}/?lecture=3#token=${await newToken()}`;
+  const address = `${cluster.origin}/?lecture=3#token=${cluster.link(await newToken())}`;
   const viewer = await Viewer.open(browser, address, { script });
   t.after(() => viewer.close());
   await viewer.play();
@@ -236,12 +236,12 @@ test("a removed lecture is not said to be forbidden to a course's student", asyn
 test("Back uses the sign-in of its own course, and the place of today", async (t) => {
   const tokenFor = (id: string): Promise<string> =>
     cluster.convoy("token", "both", "--lectures", id);
-  const viewer = await openCatalogue(t, `?lecture=3#token=${await tokenFor("3")}`);
+  const viewer = await openCatalogue(t, `?lecture=3#token=${cluster.link(await tokenFor("3"))}`);
   const { page } = viewer;
   await viewer.play();
   await page.evaluate(() => (player.currentTime = 1800));
   await viewer.pauseAndSave();
-  await page.goto(`${cluster.origin}/?lecture=4#token=${await tokenFor("4")}`);
+  await page.goto(`${cluster.origin}/?lecture=4#token=${cluster.link(await tokenFor("4"))}`);
   await page.locator("#start").waitFor();
   await page.goBack();
   await page.getByText(/Play from 30:0/).waitFor();
@@ -249,8 +249,8 @@ test("Back uses the sign-in of its own course, and the place of today", async (t
 });
 
 test("so does Back from a link that differed only by its token", async (t) => {
-  const tokenFor = (id: string): Promise<string> =>
-    cluster.convoy("token", "two", "--lectures", id);
+  const tokenFor = async (id: string): Promise<string> =>
+    cluster.link(await cluster.convoy("token", "two", "--lectures", id));
   const [first, second] = [await tokenFor("3"), await tokenFor("4")];
   const viewer = await openCatalogue(t, `?lecture=3#token=${first}`);
   const { page } = viewer;
@@ -295,13 +295,13 @@ test("a page that gets no timers, as a hidden one, goes on after an outage", asy
 
 test("a link that meets another course's sign-in is kept too", async (t) => {
   const token = await cluster.convoy("token", "other", "--lectures", "4");
-  const viewer = await openCatalogue(t, `?lecture=3&t=30#token=${token}`);
+  const viewer = await openCatalogue(t, `?lecture=3&t=30#token=${cluster.link(token)}`);
   await viewer.until(() => document.cookie.includes("convoy-link=3@0:30"));
 });
 
 test("a newer link to that lecture takes its place", async (t) => {
   const token = await cluster.convoy("token", "other", "--lectures", "4");
-  const viewer = await openCatalogue(t, `?lecture=3&t=30#token=${token}`);
+  const viewer = await openCatalogue(t, `?lecture=3&t=30#token=${cluster.link(token)}`);
   await viewer.until(() => document.cookie.includes("convoy-link=3@0:30"));
   await viewer.page.goto(`${cluster.origin}/?lecture=3&t=50`);
   await viewer.until(() => document.cookie.includes("convoy-link=3@0:50"));
@@ -341,7 +341,10 @@ test("a slow decoder's picture stays on the screen", async (t) => {
 });
 
 test("a page that has its files in the cache still times its link", async (t) => {
-  const viewer = await openCatalogue(t, `?lecture=${lecture}#token=${await newToken()}`);
+  const viewer = await openCatalogue(
+    t,
+    `?lecture=${lecture}#token=${cluster.link(await newToken())}`,
+  );
   const posterCame = (id: number): boolean =>
     (performance.getEntriesByType("resource") as PerformanceResourceTiming[]).some(
       ({ name, transferSize, encodedBodySize }) =>
@@ -355,7 +358,7 @@ test("a page that has its files in the cache still times its link", async (t) =>
 test("a link that meets a sign-in that has run out is kept for the next", async (t) => {
   const viewer = await openCatalogue(t, `?lecture=${lecture}&t=30#token=stale`);
   await viewer.until(() => document.cookie.includes("convoy-link"));
-  await viewer.page.goto(`${cluster.origin}/#token=${await newToken()}`);
+  await viewer.page.goto(`${cluster.origin}/#token=${cluster.link(await newToken())}`);
   await viewer.page.getByText("Play from 0:30").waitFor();
 });
 
@@ -367,12 +370,12 @@ test("a kept link is followed before its lecture's release too", async (t) => {
   while ((await fetch(`${cluster.origin}/v1/lectures/${id}`, { headers })).ok) await sleep(100);
   const viewer = await openCatalogue(t, `?lecture=${id}&t=2`);
   await viewer.until(() => document.cookie.includes("convoy-link"));
-  await viewer.page.goto(`${cluster.origin}/#token=${token}`);
+  await viewer.page.goto(`${cluster.origin}/#token=${cluster.link(token)}`);
   await viewer.page.getByText("opens").waitFor();
 });
 
 test("the catalogue keeps trying under an open lecture", async (t) => {
-  const viewer = await openCatalogue(t, `?lecture=3#token=${await newToken()}`);
+  const viewer = await openCatalogue(t, `?lecture=3#token=${cluster.link(await newToken())}`);
   const { page } = viewer;
   await page.locator("#lectures").getByText("Networks").waitFor();
   await page.evaluate(`window.realFetch = fetch; fetch = () => Promise.reject(new TypeError()); 0`);
@@ -384,7 +387,7 @@ test("the catalogue keeps trying under an open lecture", async (t) => {
 
 // Last, as the cluster does not get its edge back.
 test("a card opens after the edge that served the catalogue has died", async (t) => {
-  const viewer = await openCatalogue(t, `#token=${await newToken()}`);
+  const viewer = await openCatalogue(t, `#token=${cluster.link(await newToken())}`);
   await viewer.until(() =>
     performance.getEntriesByType("resource").some(({ name }) => name.endsWith("/start")),
   );

@@ -80,6 +80,7 @@ test("a launch whose frame changes process plays, saves, and resumes on another 
   const cluster = await Cluster.startEdited((text) =>
     text
       .replace("[proxy]", `[proxy]\nurl = "${site}"`)
+      .replace("deployments = []", `deployments = ["1"]`)
       .replace("[platform]", `[platform]\n${settings}`),
   );
   t.after(() => cluster.stop());

@@ -51,6 +51,7 @@ before(async () => {
   cluster = await Cluster.startEdited((text) =>
     text
       .replace("[proxy]", `[proxy]\nurl = "${site}"`)
+      .replace("deployments = []", `deployments = ["1"]`)
       .replace("[platform]", `[platform]\n${settings}`),
   );
   proxy = await startProxy(cluster, port);
@@ -346,7 +347,7 @@ test("a frame offers a link only if the browser lets it work", async (t) => {
 test("a copied link works in the frame of a course page on the same site", async () => {
   const inFrame = async ({ page }: Viewer, query = ""): Promise<Frame> => {
     const token = await cluster.convoy("token", "yara", "--course", "17");
-    const body = `<iframe name=tool width=1000 height=750 src="${site}/${query}#token=${token}">`;
+    const body = `<iframe name=tool width=1000 height=750 src="${site}/${query}#token=${cluster.link(token)}">`;
     await page.route(`${site}/course`, (route) =>
       route.fulfill({ contentType: "text/html", body }),
     );

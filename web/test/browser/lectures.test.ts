@@ -204,7 +204,10 @@ test("an open lecture's heading follows an edit when the student returns to the 
   const id = await cluster.convoy("ingest", file, "--title", "Before");
   await cluster.awaitLecture(id);
   const token = await cluster.convoy("token", "returning");
-  const viewer = await Viewer.open(browser, `${cluster.origin}/?lecture=${id}#token=${token}`);
+  const viewer = await Viewer.open(
+    browser,
+    `${cluster.origin}/?lecture=${id}#token=${cluster.link(token)}`,
+  );
   t.after(() => viewer.close());
   await viewer.page.getByRole("heading", { name: "Before" }).waitFor();
   await cluster.convoy("lectures", "edit", id, "--title", "After");
@@ -242,7 +245,7 @@ test("a teacher plays a lecture before its release, and its card follows an edit
   const description = ["--title", "Draft", "--course", "21", "--course", "22"];
   const id = await cluster.convoy("ingest", file, ...description, "--release", "2099-01-01T12:00Z");
   const token = await cluster.convoy("token", "tom", "--course", "22", "--preview");
-  const viewer = await Viewer.open(browser, `${cluster.origin}/#token=${token}`);
+  const viewer = await Viewer.open(browser, `${cluster.origin}/#token=${cluster.link(token)}`);
   t.after(() => viewer.close());
   await viewer.page.getByText("No sound · Opens for students on").waitFor();
   await cluster.convoy("lectures", "edit", id, "--title", "Final");

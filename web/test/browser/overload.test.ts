@@ -18,7 +18,7 @@ test("a student who is refused is told so, and starts when a slot is free", asyn
   for (;;) {
     assert(playing.length < 20, "nobody was refused");
     const token = await cluster.convoy("token", "ana");
-    const link = `${cluster.origin}/?lecture=${playing.length}#token=${token}`;
+    const link = `${cluster.origin}/?lecture=${playing.length}#token=${cluster.link(token)}`;
     const viewer = await Viewer.open(browser, link, { width: 400 });
     await viewer.page.locator("#start").click();
     await viewer.until(() => painted.length > 0 || player.shadowRoot?.querySelector(".shown"));
@@ -41,7 +41,10 @@ test("a paused seek that is refused says why the screen is blank", async (t) => 
   const browser = await launchBrowser();
   t.after(() => browser.close());
   const token = await cluster.convoy("token", "ana");
-  const viewer = await Viewer.open(browser, `${cluster.origin}/?lecture=3#token=${token}`);
+  const viewer = await Viewer.open(
+    browser,
+    `${cluster.origin}/?lecture=3#token=${cluster.link(token)}`,
+  );
   await viewer.play();
   await viewer.pauseAndSave();
   await viewer.page.evaluate(() => {
@@ -97,7 +100,10 @@ test("a new cluster says that it has no recordings, on the shelf and in a player
   const browser = await launchBrowser();
   t.after(() => browser.close());
   const token = await cluster.convoy("token", "ana");
-  const viewer = await Viewer.open(browser, `${cluster.origin}/?lecture=100000#token=${token}`);
+  const viewer = await Viewer.open(
+    browser,
+    `${cluster.origin}/?lecture=100000#token=${cluster.link(token)}`,
+  );
   for (const part of ["#message", "convoy-player"])
     await viewer.page.locator(part).getByText("no recordings here at the moment").waitFor();
   await viewer.close();

@@ -219,7 +219,7 @@ test("a place that was passed or put away waits behind the bookmark", async (t) 
 });
 
 test("a reload of the catalogue goes on from the place, once a link's moment has played", async (t) => {
-  const link = `${cluster.origin}/?lecture=3&t=83#token=${await newToken()}`;
+  const link = `${cluster.origin}/?lecture=3&t=83#token=${cluster.link(await newToken())}`;
   const viewer = await Viewer.open(browser, link);
   t.after(() => viewer.close());
   await viewer.play();

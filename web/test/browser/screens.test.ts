@@ -35,7 +35,10 @@ async function inCourse(lecture: number): Promise<number> {
 
 async function open(t: TestContext, query: string, student = `s-${++students}`): Promise<Viewer> {
   const token = await cluster.convoy("token", student, "--course", "BIG-1");
-  const viewer = await Viewer.open(browser, `${cluster.origin}/?${query}#token=${token}`);
+  const viewer = await Viewer.open(
+    browser,
+    `${cluster.origin}/?${query}#token=${cluster.link(token)}`,
+  );
   t.after(() => viewer.close());
   if (query.includes("lecture=")) await viewer.page.locator("#frame.ready").waitFor();
   return viewer;

@@ -37,7 +37,7 @@ async function open(context: TestContext, query: string): Promise<Page> {
   const token = await cluster.convoy("token", "ana", "--course", COURSE);
   const page = await browser.newPage();
   context.after(() => page.close());
-  await page.goto(`${cluster.origin}/${query}#token=${token}`);
+  await page.goto(`${cluster.origin}/${query}#token=${cluster.link(token)}`);
   return page;
 }
 

@@ -97,6 +97,7 @@ before(async () => {
     text
       .replace("[proxy]", `[proxy]\nurl = "${site}"`)
       .replace("[library]", `[library]\nbucket = "${BUCKET}"\nbucket_key = "${BUCKET_KEY}"`)
+      .replace("deployments = []", `deployments = ["1"]`)
       .replace("[platform]", `[platform]\n${settings}`),
   );
   proxy = await startProxy(cluster, port);

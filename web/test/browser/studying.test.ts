@@ -34,7 +34,7 @@ after(async () => {
 
 async function address(query = ""): Promise<string> {
   const token = await cluster.convoy("token", `student-${++students}`);
-  return `${cluster.origin}/?lecture=${lecture}${query}#token=${token}`;
+  return `${cluster.origin}/?lecture=${lecture}${query}#token=${cluster.link(token)}`;
 }
 
 async function open(context: TestContext, options?: PageOptions, query?: string): Promise<Viewer> {

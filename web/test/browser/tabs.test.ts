@@ -22,7 +22,7 @@ async function newDevice(t: TestContext): Promise<BrowserContext> {
 }
 
 async function linkFor(student: string, query = "?lecture=3"): Promise<string> {
-  return `${cluster.origin}/${query}#token=${await cluster.convoy("token", student)}`;
+  return `${cluster.origin}/${query}#token=${cluster.link(await cluster.convoy("token", student))}`;
 }
 
 async function openTab(device: BrowserContext, address: string): Promise<Page> {
@@ -46,7 +46,7 @@ test("a link that opens in a new tab keeps its own tab's course", async (t) => {
   const device = await newDevice(t);
   const tabs = [];
   for (const lectures of ["0,3", "0,4", "0,5"]) {
-    const token = await cluster.convoy("token", "ada", "--lectures", lectures);
+    const token = cluster.link(await cluster.convoy("token", "ada", "--lectures", lectures));
     const page = await openTab(device, `${cluster.origin}/#token=${token}`);
     await page.locator("#synthetic a").first().waitFor();
     tabs.push({ page, token });
@@ -158,7 +158,7 @@ test("Back leaves a student signed in who is still the latest", async (t) => {
   const browser = await launchBrowser();
   t.after(() => browser.close());
   const page = await browser.newPage();
-  await page.goto(`${cluster.origin}/#token=${await cluster.convoy("token", "ada")}`);
+  await page.goto(`${cluster.origin}/#token=${cluster.link(await cluster.convoy("token", "ada"))}`);
   await page.locator("#synthetic a").first().waitFor();
   await page.evaluate(`window.same = true;
     dispatchEvent(new PageTransitionEvent("pageshow", { persisted: true }))`);
@@ -280,7 +280,7 @@ test(
     const page = await (await newDevice(t)).newPage();
     for (const course of ["Algebra", "Biology"]) {
       const token = await cluster.convoy("token", "tess", "--course", course, "--teacher");
-      await page.goto(`${cluster.origin}/?${course}#token=${token}`);
+      await page.goto(`${cluster.origin}/?${course}#token=${cluster.link(token)}`);
       await page.locator("#manage").waitFor();
     }
     await page.goBack();

@@ -47,7 +47,7 @@ export async function manage(
   device.setDefaultTimeout(PATIENCE_MS);
   const page = await device.newPage();
   await page.goto(
-    `${cluster.origin}/studio.html?lang=${language}#token=${await tokenFor(course, teacher)}`,
+    `${cluster.origin}/studio.html?lang=${language}#token=${cluster.link(await tokenFor(course, teacher))}`,
   );
   await page.locator("#course").waitFor();
   return page;

@@ -12,7 +12,7 @@ test("a lecture that was added to a running cluster plays over TLS", async (t) =
   const token = await cluster.convoy("token", "ana");
   assert(cluster.origin.startsWith("https:"));
 
-  const viewer = await Viewer.open(browser, `${cluster.origin}/#token=${token}`);
+  const viewer = await Viewer.open(browser, `${cluster.origin}/#token=${cluster.link(token)}`);
   await viewer.page.locator("#synthetic").getByText("Synthetic lecture 0").waitFor();
   const card = viewer.page.getByText("Secure");
   while (!(await card.isVisible())) {

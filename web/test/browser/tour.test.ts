@@ -227,7 +227,7 @@ async function tour(hands: Hands, screen: Screen): Promise<void> {
 }
 
 async function open(t: TestContext, name: string, screen: Screen, query: string): Promise<Hands> {
-  const page = `${cluster.origin}/?${query}#token=${await cluster.convoy("token", t.name)}`;
+  const page = `${cluster.origin}/?${query}#token=${cluster.link(await cluster.convoy("token", t.name))}`;
   const { port } = site.address() as AddressInfo;
   const url = screen.framed ? `http://127.0.0.1:${port}/?${encodeURIComponent(page)}` : page;
   const browser = browsers[name];

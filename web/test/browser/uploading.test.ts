@@ -74,7 +74,7 @@ for (const [when, method, size] of [
     t.after(() => firefox.close());
     const page = await firefox.newPage();
     page.setDefaultTimeout(PATIENCE_MS);
-    await page.goto(`${cluster.origin}/studio.html#token=${await tokenFor(course)}`);
+    await page.goto(`${cluster.origin}/studio.html#token=${cluster.link(await tokenFor(course))}`);
     await page.locator("#course").waitFor();
     // The page hears the first answer to that method only at goOn().
     await page.evaluate(`{
@@ -189,7 +189,7 @@ async function uploadForEver(page: Page, course: string): Promise<Page> {
   await page.setInputFiles("#file", await record());
   await page.getByText("Uploading").waitFor();
   const other = await page.context().newPage();
-  await other.goto(`${cluster.origin}/#token=${await tokenFor(course)}`);
+  await other.goto(`${cluster.origin}/#token=${cluster.link(await tokenFor(course))}`);
   return other;
 }
 

@@ -245,7 +245,9 @@ test("a refused token is replaced through the page's hook", async (t) => {
 
 test("the catalogue lists what the token permits, keeps titles as text, and fits a phone", async (t) => {
   const token = await newToken("--lectures", String(lecture));
-  const viewer = await Viewer.open(browser, `${cluster.origin}/#token=${token}`, { width: 320 });
+  const viewer = await Viewer.open(browser, `${cluster.origin}/#token=${cluster.link(token)}`, {
+    width: 320,
+  });
   t.after(() => viewer.close());
   const { page } = viewer;
   await page.locator("#lectures img:not([hidden])").waitFor();
@@ -259,7 +261,7 @@ test("the catalogue lists what the token permits, keeps titles as text, and fits
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320);
 
   const tab = await page.context().newPage();
-  await tab.goto(`${cluster.origin}/?lecture=${lecture}&t=1m23s#token=${token}`);
+  await tab.goto(`${cluster.origin}/?lecture=${lecture}&t=1m23s#token=${cluster.link(token)}`);
   await tab.getByText("Play from 1:23").waitFor();
 });
 

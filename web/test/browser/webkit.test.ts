@@ -26,7 +26,7 @@ test("WebKit is heard, and shows exactly the frames that are asked for", async (
   const lecture = await cluster.ingest("WebKit", 40, "-c:a aac");
   const webkit = await launching;
   const token = await cluster.convoy("token", "ana");
-  await webkit.open(`${cluster.origin}/?lecture=${lecture}#token=${token}`);
+  await webkit.open(`${cluster.origin}/?lecture=${lecture}#token=${cluster.link(token)}`);
   await webkit.pressPlay();
   await webkit.until(() => painted.length > 25);
   const share = shareWithTone(await webkit.record(2));
@@ -49,7 +49,9 @@ test("WebKit is heard, and shows exactly the frames that are asked for", async (
 
   await t.test("it has the transcript, a video that plays, and the sound alone", async () => {
     const query = `?lecture=${await ingestAlgebra(cluster)}`;
-    await webkit.open(`${cluster.origin}/${query}#token=${await cluster.convoy("token", "ana")}`);
+    await webkit.open(
+      `${cluster.origin}/${query}#token=${cluster.link(await cluster.convoy("token", "ana"))}`,
+    );
     await webkit.pressPlay();
     await webkit.until(videoPlays);
     await webkit.evaluate(() => {

@@ -217,7 +217,7 @@ class Cluster:
         counts = {"store": 3, "director": 1, "stream": streams, "edge": edges, "studio": studios}
         roles = {role: [f"{role}-{n + 1}" for n in range(count)] for role, count in counts.items()}
         listed = {role: json.dumps([f"127.0.0.1:{port_of(n)}" for n in nodes]) for role, nodes in roles.items()}
-        text = (f'version = 1\ncluster = {{etcd = ["127.0.0.1:2379"], directors = {listed["director"]}, edges = {listed["edge"]}}}\n'
+        text = (f'version = 1\netcd.allow_open = true\ncluster = {{etcd = ["127.0.0.1:2379"], directors = {listed["director"]}, edges = {listed["edge"]}}}\n'
                 f'keys.folder = "keys"\nlibrary.folder = "library"\nstore.shards = [{listed["store"]}]\n{more}\n')
         self.nodes, self.processes = [n for nodes in roles.values() for n in nodes], {}
         for node in self.nodes:

@@ -10,7 +10,7 @@ main(async (control) => {
   const lists = (page) => page.evaluate(() => document.querySelector("#lectures a") !== null);
   const hers = await launch();
   const page = await hers.newPage();
-  await page.goto(`${c.site}/#token=${c.token("ada")}`);
+  await page.goto(`${c.site}/#token=${c.token("ada", { link: true, iat: Date.now() / 1000 })}`);
   await until("her catalogue", () => lists(page));
   if (control) {
     await page.getByRole("button", { name: "Sign out" }).click();

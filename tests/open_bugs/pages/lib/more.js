@@ -2,7 +2,7 @@
 const crypto = require("node:crypto"), fs = require("node:fs"), http = require("node:http"), path = require("node:path");
 const { Line, sleep, addressOf, WORK } = require("./rig.js");
 const ISSUER = "http://localhost:9100", LTI = "https://purl.imsglobal.org/spec/lti/claim/";
-const PLATFORM = `platform = {issuer = "${ISSUER}", keys_url = "http://127.0.0.1:9100/keys", login_url = "${ISSUER}/auth", client_id = "tool"}`;
+const PLATFORM = `platform = {issuer = "${ISSUER}", keys_url = "http://127.0.0.1:9100/keys", login_url = "${ISSUER}/auth", client_id = "tool", deployments = ["1"]}`;
 const form = (action, fields, target) => `<form method=post action="${action}" target=${target}>` +
   Object.entries(fields).map(([n, v]) => `<input type=hidden name=${n} value='${v}'>`).join("") + "<button id=go>Open</button></form>";
 

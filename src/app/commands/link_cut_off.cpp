@@ -1,0 +1,76 @@
+#include "app/commands/link_cut_off.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <iostream>
+
+#include "app/cli/command.h"
+#include "app/cli/config_option.h"
+#include "app/commands/store_console.h"
+#include "roles/store/sign_in_records.h"
+
+namespace convoy::store {
+namespace {
+
+std::string describe(WallTime cut_off) {
+  if (cut_off == 0) return "No link is refused for its age.";
+  return fmt::format(
+      "Links that were issued up to {} are refused. `convoy links --refuse-until TIME` changes "
+      "that.",
+      absl::FormatTime("%Y-%m-%dT%H:%M:%SZ",
+                       absl::FromUnixMicros(static_cast<std::int64_t>(cut_off)),
+                       absl::UTCTimeZone()));
+}
+
+// Nothing stands for the present, by the store's clocks.
+std::optional<WallTime> parse_cut_off(const std::string& text) {
+  if (text == "now") return std::nullopt;
+  if (text == "none") return 0;
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) || time < absl::UnixEpoch() ||
+      time == absl::InfiniteFuture()) {
+    throw std::runtime_error("--refuse-until takes now, none, or a time like 2027-01-31T09:00:00Z");
+  }
+  return absl::ToUnixMicros(time);
+}
+
+Session::Command show_cut_off(Session& session) {
+  const WallTime cut_off = co_await find_link_cut_off(session);
+  co_return describe(cut_off);
+}
+
+Session::Command change_cut_off(Session& session, std::optional<WallTime> time) {
+  const WallTime cut_off = co_await set_link_cut_off(session, time);
+  co_return describe(cut_off);
+}
+
+Command::Action define(CLI::App& app) {
+  auto until = std::make_shared<std::string>();
+  const CLI::Option* changes = app.add_option(
+      "--refuse-until", *until, "now, none, or a time like 2027-01-31T09:00:00Z. Sign-ins go on");
+  return [until, changes, config = add_config_option(app)] {
+    Console console(config());
+    std::cout << console.run(*changes ? change_cut_off(console.session(), parse_cut_off(*until))
+                                      : show_cut_off(console.session()))
+              << '\n';
+    return 0;
+  };
+}
+
+const Command command("links", "Show or change the time up to which links are refused", define);
+
+}  // namespace
+
+void refuse_links_after_restore(const Config& config, std::optional<std::uint64_t> source) try {
+  if (source == find_layout(config).store) return;
+  Console console(config);
+  std::cerr << console.run(change_cut_off(console.session(), std::nullopt)) << '\n';
+} catch (const std::exception& error) {
+  throw std::runtime_error(
+      fmt::format("the positions are restored, but used links may open again, as {}. Run `convoy "
+                  "links --refuse-until now`",
+                  error.what()));
+}
+
+}  // namespace convoy::store
