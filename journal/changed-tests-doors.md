@@ -9,7 +9,7 @@
 | Both `K26` scripts of `tests/open_bugs` | `ARestoreIntoANewStoreShutsEarlierLinks…` | Mended |
 | `test_a_token_that_may_be_a_spent_link_waits_for_the_store`: 503 | 401 | A studio needs no store to refuse a link |
 | `LastCalls.*` | `Expiry.*` | The class is gone |
-| `KnownBug.InAStoreOf031…`, and its neighbour with no issuer | The first expects a refusal. The second names `none` | The operator is asked |
+| `KnownBug.InAStoreOf031…`, and two that use such a store with no issuer | The first expects a refusal. The others name `none` | The operator is asked |
 | `latest-student.test.ts`: two tests of what a page of 0.5.0 reads | A cookie of 0.6.0 is still read, and a Sign out empties the storage | The second mark is gone |
 | `maintainer_test.sh`: the library is 755 | 750 | Other users get no rights |
 | `systemd_guest.sh` used Debian's etcd, and saw it wait | It uses `convoy-etcd` with two members missing | The package has its own. Not run since the change |

@@ -14,4 +14,4 @@ Known from the manual. The default was Debian's etcd on the loopback interface, 
 **Fix.** The package has a unit for an etcd of Convoy's own, which asks clients and peers for a certificate. Directors and commands refuse to go without one, unless `etcd.allow_open` is set.
 They do not test whether an operator's own etcd asks for it.
 
-**Test.** `ConfigTest.ADirectorUsesNoOpenEtcdUnlessASettingAllowsIt`, and `own_etcd` in `tests/shipping/package_test.sh`. `KnownBugOfEtcd.WhoeverReachesAnOpenEtcdCanVoidAValue` shows what the setting costs.
+**Test.** `ConfigTest.ADirectorUsesNoOpenEtcdUnlessASettingAllowsIt`, and `tests/shipping/etcd_test.sh`. `KnownBugOfEtcd.WhoeverReachesAnOpenEtcdCanVoidAValue` shows what the setting costs.

@@ -2,8 +2,7 @@
 # Unpacks the Debian package from the given build folder, and uses it away from the checkout.
 set -euo pipefail
 packages=("$(realpath "$1")"/convoy_*.deb)
-alert_cases=$(realpath "$(dirname "$0")")/alerts_test.yml
-own_network=$(realpath "$(dirname "$0")")/../../scripts/own-network
+here=$(realpath "$(dirname "$0")")
 root=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -r "$root"' EXIT
 cd "$root"
@@ -15,7 +14,7 @@ for role in stream edge store director studio; do
   grep -q "^ExecStart=/usr/bin/convoy $role " "lib/systemd/system/convoy-$role@.service"
 done
 promtool check rules --lint-fatal usr/share/convoy/alerts.yml >/dev/null
-promtool test rules "$alert_cases" >/dev/null
+promtool test rules "$here/alerts_test.yml" >/dev/null
 convoy keys --config usr/share/convoy/convoy.toml create >/dev/null
 
 # An upgrade keeps the config that an earlier release installed as a conffile, even if it was never
@@ -34,32 +33,8 @@ for release in old new; do
 done
 cmp {old,machine}/etc/convoy/convoy.toml
 
-# The package's etcd lets in a director with the packaged settings, and nobody without a certificate.
-own_etcd() {
-  set -euo pipefail
-  trap 'jobs -p | xargs -r kill; wait' EXIT
-  export CONVOY_CONFIG=$PWD/usr/share/convoy/own.toml STATE_DIRECTORY=$PWD/etcd
-  sed "s|/var/lib/convoy|$PWD|" usr/share/convoy/convoy.toml >"$CONVOY_CONFIG"
-  mkdir etcd
-  usr/libexec/convoy/run-etcd &>etcd.log &
-  local etcd=$! port ask=(curl --silent --fail --noproxy '*' --cacert etcd/authority.crt)
-  until "${ask[@]}" --cert etcd/member.pem https://127.0.0.1:7379/health >/dev/null; do
-    kill -0 $etcd
-    sleep 0.1
-  done
-  for port in 7379 7380; do
-    "${ask[@]}" --cert etcd/member.pem https://127.0.0.1:$port/version >/dev/null
-    if "${ask[@]}" https://127.0.0.1:$port/version; then exit 1; fi
-  done
-  convoy director --name director-1 &>director.log &
-  until convoy stats director-1 2>/dev/null | jq --exit-status '.load == 1' | grep -q true; do
-    kill -0 $!
-    sleep 0.1
-  done
-}
-export -f own_etcd
 grep -q '^ExecStart=/usr/libexec/convoy/run-etcd$' lib/systemd/system/convoy-etcd.service
-timeout 120 "$own_network" bash -c own_etcd
+timeout 120 "$here/../../scripts/own-network" "$here/etcd_test.sh"
 
 convoy up >up.log &
 until grep -q Dashboard up.log; do

@@ -34,6 +34,7 @@ awk 'BEGIN { print "time,student,action,lecture,value"; for (i = 0; i < 90; i++)
 "$scripts/bundle.sh" hosts trace.csv bundle edge.capacity=500
 trap 'everywhere stop; rm -r "$root"' EXIT
 everywhere start "$root/data"
+bundle/host.sh convoy positions found
 bundle/host.sh ready
 start=$((EPOCHSECONDS + 3))
 everywhere load "$start" --until 34

@@ -282,7 +282,7 @@ TEST(Issuers, AnUpgradedStoresBackupGoesToItsIssuerWhereNoneWasFirst) {
 TEST(Issuers, IdsThatTwoPlatformsSharedStayWithTheOneInTheConfig) {
   OperatedStore lost;
   claim_as_an_earlier_release(lost, kOld);
-  Platform(lost, "").save(100);
+  Platform(lost, "none").save(100);
   OperatedStore fresh;
   Platform(fresh, "").read();
   fresh.restore(lost.back_up(), id_of_issuer(kNoIssuer));
