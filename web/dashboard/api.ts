@@ -19,6 +19,8 @@ export interface Moment extends Counts {
   receiving: number;
   streams: number;
   unheard_edges: number;
+  /** False if an edge that is alive has not reported lately, so that the three figures are old. */
+  complete?: boolean;
 }
 
 export interface ClusterNode {

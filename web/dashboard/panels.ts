@@ -11,7 +11,11 @@ const ROLES = [
   ["director", "Directors"],
 ] as const;
 
-export function showHistory(history: Moment[], now: Moment): void {
+/** Until every edge has reported, the last figures stay, dimmed. */
+export function showHistory(moments: Moment[], now: Moment): void {
+  find(".figures").classList.toggle("stale", now.complete === false);
+  if (now.complete === false) return;
+  const history = moments.filter(({ complete }) => complete !== false);
   find("#viewers").textContent = count(now.viewers);
   find("#receiving").textContent = count(now.receiving);
   find("#streams").textContent = count(now.streams);

@@ -79,8 +79,12 @@ void print_status(const json& status) {
   for (const json& trouble : status.at("troubles")) fmt::print("TROUBLE  {}\n", text(trouble));
   fmt::print("Director {}, map version {}\n", text(status.at("director")),
              text(status.at("map_version")));
-  fmt::print("{} viewers connected, {} receiving, on {} streams\n\n", text(totals.at("viewers")),
-             text(totals.at("receiving")), text(totals.at("streams")));
+  if (totals.value("complete", true)) {
+    fmt::print("{} viewers connected, {} receiving, on {} streams\n\n", text(totals.at("viewers")),
+               text(totals.at("receiving")), text(totals.at("streams")));
+  } else {
+    fmt::print("Viewers cannot be counted until every edge has reported\n\n");
+  }
 
   print_zones(status.value("zones", json::array()));
   print_nodes(status.at("nodes"));

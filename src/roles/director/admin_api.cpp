@@ -45,11 +45,9 @@ json describe_node(const Health& health, Time now, const Roster::Entry& entry) {
 }
 
 json describe_moment(const Monitor::Moment& moment) {
-  json object{{"time", to_seconds(moment.clock)},
-              {"viewers", moment.viewers},
-              {"receiving", moment.receiving},
-              {"streams", moment.streams},
-              {"unheard_edges", moment.unheard_edges}};
+  json object{{"time", to_seconds(moment.clock)},      {"viewers", moment.viewers},
+              {"receiving", moment.receiving},         {"streams", moment.streams},
+              {"unheard_edges", moment.unheard_edges}, {"complete", moment.complete}};
   for (const IndicatorField& field : kIndicatorFields) {
     object[field.name] = moment.indicators.*field.member;
   }

@@ -282,17 +282,20 @@ void Leader::tick(Time now) {
     return mute;
   });
   publish(placement_.decide(clock(now), router_, edge_reports_, roster_.short_of_slots()));
-  monitor_.record_moment(clock(now), current_reports(now), health_.unheard_edges(now).size());
+  monitor_.record_moment(clock(now), take_census(now), health_.unheard_edges(now).size());
 }
 
-std::vector<const LoadReport*> Leader::current_reports(Time now) const {
-  std::vector<const LoadReport*> reports;
+Monitor::Census Leader::take_census(Time now) const {
+  Monitor::Census census;
   for (const auto& [name, edge] : roster_.entries()) {
+    if (edge.info.role != NodeRole::kEdge || !edge.alive) continue;
     const auto report = edge_reports_.find(name);
-    if (report != edge_reports_.end() && health_.is_current(now, edge))
-      reports.push_back(&report->second);
+    const bool reported = report != edge_reports_.end();
+    if (!reported || now - edge.last_report > control::kReportLifetime) census.complete = false;
+    if (!reported) continue;
+    (health_.is_current(now, edge) ? census.current : census.doubtful).push_back(&report->second);
   }
-  return reports;
+  return census;
 }
 
 }  // namespace convoy

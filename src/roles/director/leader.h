@@ -57,8 +57,7 @@ class Leader : public LinkHandler {
     bool gets_map() const { return role == NodeRole::kEdge || role == NodeRole::kDirector; }
   };
 
-  // Those that can be added up without counting a failed edge's viewers twice.
-  std::vector<const LoadReport*> current_reports(Time now) const;
+  Monitor::Census take_census(Time now) const;
   bool take(Time now, LinkId link, Peer& peer, const control::ToDirector& message);
   bool take_hello(Time now, LinkId link, Peer& peer, const control::Hello& hello);
   bool take_report(Time now, const Peer& peer, const control::Report& message);

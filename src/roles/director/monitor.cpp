@@ -26,14 +26,19 @@ constexpr std::array<Advice, 5> kAdvice{{
      "Check its load and its distance from the edges."},
 }};
 
-// A sum over reports that were made at different times, so an arrival may be in two of them.
+// A sum over reports that were made at different times, so a viewer may be in two of them.
 struct Sum {
   std::uint64_t settled = 0;
-  std::uint64_t arriving = 0;
+  std::uint64_t doubtful = 0;
 
-  // A handover changes no total, so the last one stands for as long as the reports allow it.
+  void add(std::uint64_t all, std::uint64_t in_doubt) {
+    settled += all - in_doubt;
+    doubtful += in_doubt;
+  }
+  // Neither a handover nor a stall changes a total, so the last one stands for as long as the
+  // reports allow it.
   std::uint64_t nearest_to(std::uint64_t last) const {
-    return std::clamp(last, settled, settled + arriving);
+    return std::clamp(last, settled, settled + doubtful);
   }
 };
 
@@ -42,11 +47,11 @@ struct Flow {
   Sum streams;
   std::uint64_t edges = 0;
 
-  void add(const auto& figures) {
-    receiving.settled += figures.receiving;
-    receiving.arriving += figures.arrivals.receiving;
-    streams.settled += figures.streams;
-    streams.arriving += figures.arrivals.streams;
+  void add(const auto& figures, bool current) {
+    (current ? receiving.settled : receiving.doubtful) += figures.receiving;
+    receiving.doubtful += figures.arrivals.receiving;
+    (current ? streams.settled : streams.doubtful) += figures.streams;
+    streams.doubtful += figures.arrivals.streams;
     ++edges;
   }
 };
@@ -65,17 +70,17 @@ void Monitor::count(const NodeName& edge, const Indicators& totals) {
   last = totals;
 }
 
-void Monitor::record_moment(Duration clock, const std::vector<const LoadReport*>& reports,
-                            std::size_t unheard_edges) {
+void Monitor::record_moment(Duration clock, const Census& census, std::size_t unheard_edges) {
   Sum viewers;
   Flow all;
   std::map<GroupKey, Flow> flows;
-  for (const LoadReport* report : reports) {
-    const std::uint32_t arriving = std::min(report->arrivals.receiving, report->load.used);
-    viewers.settled += report->load.used - arriving;
-    viewers.arriving += arriving;
-    all.add(*report);
-    for (const GroupLoad& load : report->groups) flows[load.group].add(load);
+  for (const bool current : {true, false}) {
+    for (const LoadReport* report : current ? census.current : census.doubtful) {
+      const std::uint32_t used = report->load.used;
+      viewers.add(used, current ? std::min(report->arrivals.receiving, used) : used);
+      all.add(*report, current);
+      for (const GroupLoad& load : report->groups) flows[load.group].add(load, current);
+    }
   }
   auto last_groups = std::exchange(groups_, {});
   for (const auto& [key, flow] : flows) {
@@ -89,6 +94,7 @@ void Monitor::record_moment(Duration clock, const std::vector<const LoadReport*>
                       .receiving = all.receiving.nearest_to(last.receiving),
                       .streams = all.streams.nearest_to(last.streams),
                       .unheard_edges = unheard_edges,
+                      .complete = census.complete,
                       .indicators = counted_});
   if (moments_.size() > kMoments) moments_.pop_front();
   std::erase_if(watched_, [&](const auto& entry) { return clock - entry.second > kWatchTime; });

@@ -18,7 +18,15 @@ class Monitor {
     std::uint64_t receiving = 0;
     std::uint64_t streams = 0;
     std::size_t unheard_edges = 0;
+    bool complete = false;  // Every edge that is alive has reported lately.
     Indicators indicators;  // Counted since this director took over.
+  };
+  // The latest report of each edge that is alive.
+  struct Census {
+    std::vector<const LoadReport*> current;
+    // Of edges that have just been silent. Their viewers may be in another's report too.
+    std::vector<const LoadReport*> doubtful;
+    bool complete = true;
   };
   struct Group {
     std::uint64_t receiving = 0;
@@ -32,8 +40,7 @@ class Monitor {
 
   // Takes an edge's totals, and counts what they have gained.
   void count(const NodeName& edge, const Indicators& totals);
-  void record_moment(Duration clock, const std::vector<const LoadReport*>& reports,
-                     std::size_t unheard_edges);
+  void record_moment(Duration clock, const Census& census, std::size_t unheard_edges);
   const std::deque<Moment>& moments() const { return moments_; }
   // The edges' busiest groups, at the last moment.
   const std::map<GroupKey, Group>& groups() const { return groups_; }

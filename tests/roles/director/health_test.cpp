@@ -203,5 +203,45 @@ TEST_F(ClusterHealth, AShardThatNoEdgeReachesIsTrouble) {
   EXPECT_EQ(plane.get("status").at("saving"), false);
 }
 
+TEST_F(ClusterHealth, TheViewersOfAnEdgeThatStuttersAreStillCounted) {
+  plane.node("e0").used = 230;
+  plane.node("e1").used = 370;
+  plane.world.run_for(3s);
+  for (int stall = 0; stall < 20; ++stall) {
+    plane.world.host("e0").freeze();
+    plane.world.run_for(600ms);
+    plane.world.host("e0").wake();
+    plane.world.run_for(2453ms);
+  }
+  const nlohmann::json history = plane.get("history");
+  for (const auto& moment : std::vector(history.end() - 60, history.end())) {
+    ASSERT_EQ(moment.at("viewers"), 600);
+    ASSERT_EQ(moment.at("complete"), true);
+  }
+}
+
+TEST_F(ClusterHealth, ADirectorThatReturnsGivesNoFigureAsCompleteBeforeItsEdgesReport) {
+  plane.node("e0").used = plane.node("e1").used = 300;
+  plane.world.run_for(3s);
+  const auto expect_the_truth = [&] {
+    for (int look = 0; look < 150; ++look) {
+      plane.world.run_for(100ms);
+      if (plane.leaders().empty()) continue;
+      const nlohmann::json totals = plane.get("status").at("totals");
+      if (totals.value("complete", true)) {
+        ASSERT_EQ(totals.at("viewers"), 600) << look;
+      }
+    }
+    EXPECT_EQ(plane.get("status").at("totals").at("complete"), true);
+  };
+  plane.world.host("d0").freeze();
+  plane.world.run_for(6s);
+  plane.world.host("d0").wake();
+  expect_the_truth();
+  plane.kill("d0");
+  plane.start("d0");
+  expect_the_truth();
+}
+
 }  // namespace
 }  // namespace convoy::testing
