@@ -146,7 +146,7 @@ void StreamTable::run_steady(Time now, SharedStream& stream, Time from) {
 
 void StreamTable::brake(Time now, Viewer& viewer, const wire::Late& late) {
   SharedStream* stream = viewer.seat.stream();
-  viewer.path.on_report(now, late);
+  viewer.path.on_report(now, late, own_delays_);
   if (stream == nullptr) return;
   if (stream->scheduled()) {
     viewer.path.brake_late_frames(now, late, stream->next_for(viewer), stream->schedule(),
@@ -198,14 +198,18 @@ Duration StreamTable::watched_since(StreamId id) {
 }
 
 Time StreamTable::poll(Time now) {
+  own_delays_.note(now, poll_due_);
   // Releasing first brings both sides of a merge up to date.
   release_due(now);
   review_audiences(now);
   follow_planners(now);
   review_audiences(now);
   const Time sources_next = sources_.poll(now);
-  if (!to_review_.empty()) return now;
-  return std::min({sources_next, stream_wakes_.next(), group_wakes_.next()});
+  const Time next = to_review_.empty()
+                        ? std::min({sources_next, stream_wakes_.next(), group_wakes_.next()})
+                        : now;
+  poll_due_ = std::max(next, now);
+  return next;
 }
 
 void StreamTable::schedule_release(SharedStream& stream) {

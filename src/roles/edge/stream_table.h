@@ -134,6 +134,8 @@ class StreamTable : SourcePool::Listener {
   std::vector<MergeOrder> orders_;
   StreamId next_id_;
   Time postponed_until_;
+  Time poll_due_ = kNever;
+  OwnDelays own_delays_;
   double steering_share_ = 1;
 };
 
