@@ -43,6 +43,7 @@ class Shipment {
   Time decided;
   std::vector<Item> items;
   stream_link::Delivery delivery;  // All but the runs.
+  double expected_bytes = 0;       // By its streams' rates. Packing leaves it alone.
   std::uint64_t payload_bytes = 0;
   std::uint64_t message_bytes = 0;
 

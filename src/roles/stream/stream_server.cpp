@@ -26,6 +26,8 @@ constexpr int kWholeLeadsATick = 4;
 constexpr int kClockDriftOneIn = 1000;
 // For one edge. It is what a single stream's start may send at once.
 constexpr double kMostBytesInBeat = 256 << 10;
+// No frames are added to a link's queue beyond this. Well above it, the network ends the link.
+constexpr double kMostQueuedBytes = 40 << 20;
 // A transit is known only to the nearest tick.
 constexpr LinkWatch::Tolerance kTolerance{.least_links = 1, .delay = kTick * 3 / 2};
 
@@ -182,11 +184,28 @@ void StreamServer::ship_to_all(Time now) {
   for (auto& edge : edges_) {
     if (edge.second.asleep && !has_news(edge.second, description)) continue;
     auto shipment = std::make_shared<Shipment>();
-    shipment->items.reserve(edge.second.streams.size());
-    for (auto& [id, stream] : edge.second.streams) {
-      add_due_frames(now, id, stream, kMostAtOnce, *shipment);
-    }
+    fill(now, edge, *shipment);
     ship(now, edge, description, std::move(shipment));
+  }
+}
+
+// While an edge does not read, its streams fall behind, and catch up in turn when it does.
+void StreamServer::fill(Time now, Edges::value_type& to, Shipment& shipment) {
+  auto& [link, edge] = to;
+  if (edge.streams.empty()) return;
+  double room = kMostQueuedBytes - static_cast<double>(network_.backlog_bytes(link));
+  for (const auto& earlier : under_way_) {
+    if (earlier->link == link) room -= earlier->expected_bytes;
+  }
+  shipment.items.reserve(edge.streams.size());
+  auto next = edge.streams.lower_bound(std::exchange(edge.first_in_turn, 0));
+  for (std::size_t left = edge.streams.size(); left > 0; --left, ++next) {
+    if (next == edge.streams.end()) next = edge.streams.begin();
+    if (shipment.expected_bytes >= room) {
+      edge.first_in_turn = next->first;
+      return;
+    }
+    add_due_frames(now, next->first, next->second, kMostAtOnce, shipment);
   }
 }
 
@@ -418,7 +437,9 @@ void StreamServer::add_due_frames(Time now, StreamId id, Stream& stream, Duratio
                             .overdue = stream.behind_since <= now - kStarvedAfter,
                             .rate = stream.rate,
                             .lecture_seconds = stream.lecture_seconds});
-  if (shipment.items.back().end < needed) end_rest(now);
+  const Frame end = shipment.items.back().end;
+  shipment.expected_bytes += stream.work.bytes * (end - stream.next) / stream.nominal_rate;
+  if (end < needed) end_rest(now);
 }
 
 Delivery StreamServer::describe(Time now) const {

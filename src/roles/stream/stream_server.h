@@ -95,6 +95,7 @@ class StreamServer : public LinkHandler, public Actor {
     Work work;
     std::uint64_t frames = 0;
     boost::container::flat_map<StreamId, Stream> streams;  // Each tick walks them all.
+    StreamId first_in_turn = 0;  // The one that the link's queue had no room for.
     Time heard;
     std::int64_t sent_micros = 0;
     Time orders_due;  // When the latest would have come by the link's quickest transit.
@@ -112,6 +113,7 @@ class StreamServer : public LinkHandler, public Actor {
   void take_turn(Time now);
   // To each edge that is awake, or that has news to hear.
   void ship_to_all(Time now);
+  void fill(Time now, Edges::value_type& to, Shipment& shipment);
   bool has_news(const EdgeLink& edge, const stream_link::Delivery& description) const;
   // Synthetic frames need no window.
   bool is_warming(const EdgeLink& edge) const { return !edge.warm_up.done() && !library_.empty(); }

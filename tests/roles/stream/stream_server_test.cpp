@@ -269,5 +269,27 @@ TEST_F(StreamServerTest, ClosesALinkThatSendsRubbish) {
   EXPECT_EQ(server.stats().streams, 0U);
 }
 
+// 100 streams of 1 MB a second. A real link ends when 64 MiB wait for it.
+TEST_F(StreamServerTest, QueuesNoMoreThanALinkHoldsForAnEdgeThatDoesNotRead) {
+  library = SyntheticLibrary(40'000);
+  StreamServer large{world.host("large"), library, 10'000};
+  world.host("large").listen_for_nodes(large);
+  world.host("large").add_actor(large);
+  edge_host.close(link);
+  link = edge_host.dial_node("large", *this);
+  open(100, Demand::kOwed);
+  world.run_for(500ms);
+  const std::uint64_t before = large.stats().message_bytes;
+  edge_host.freeze();
+  world.run_for(680ms);
+  EXPECT_LT(large.stats().message_bytes - before, 48U << 20);
+  edge_host.wake();
+  world.run_for(320ms);
+  EXPECT_FALSE(closed);
+  ASSERT_EQ(frames.size(), 100U);
+  for (const auto& [stream, count] : frames)
+    EXPECT_GE(count, frames_in(1400ms + kLead, kNormalSpeed)) << stream;
+}
+
 }  // namespace
 }  // namespace convoy
