@@ -80,10 +80,12 @@ Command::Action define(CLI::App& app) {
   add_seconds(app, "--to", options->report.to, "and up to this. Promises are checked throughout");
   add_seconds(app, "--until", options->until, "Ends the run at this time");
   add_seconds(app, "--buffer", options->load.timeshift, "The players' time-shift. 0 for none");
-  app.add_option("--fault", *faults,
-                 "Hits the busiest node of a role, as in 60:kill:edge. KIND is kill or freeze; "
-                 "ROLE is stream, edge, store, director, etcd or zone. Also cut:zone (from "
-                 "everybody), isolate:zone (from other zones' nodes), return:zone and restart:all")
+  app.add_option(
+         "--fault", *faults,
+         "Hits the busiest node of a role, as in 60:kill:edge. KIND is kill, freeze or stutter; "
+         "ROLE is stream, edge, store, director, etcd or, but for a stutter, zone. Also cut:zone "
+         "(from "
+         "everybody), isolate:zone (from other zones' nodes), return:zone and restart:all")
       ->type_name("T:KIND:ROLE");
   add_cluster_options(app, *options);
   add_zone_options(app, options->demand.zones);

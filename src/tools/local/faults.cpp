@@ -3,11 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/core/clock.h"
 
 namespace convoy::local {
 namespace {
+
+// Too long for the rate's margin, and too short for anybody to give the node up.
+constexpr Duration kStutter = 450ms;
+constexpr Duration kStutterEvery = 3s;
 
 int signal_for(const std::string& kind) { return kind == "kill" ? SIGKILL : SIGSTOP; }
 
@@ -35,7 +40,9 @@ Time Faults::advance(Time start) {
     cause(plans_.front(), start);
   }
   if (!to_restart_.empty() && monotonic_now() < start + end_) roll_on(start);
-  return plans_.empty() ? kNever : start + plans_.front().at;
+  if (monotonic_now() >= start + end_) next_stutter_ = kNever;
+  if (monotonic_now() >= next_stutter_) stutter();
+  return std::min(next_stutter_, plans_.empty() ? kNever : start + plans_.front().at);
 }
 
 void Faults::cause(const PlannedFault& plan, Time start) {
@@ -49,7 +56,21 @@ void Faults::cause(const PlannedFault& plan, Time start) {
   }
   const auto [name, when] = cluster_.inject_busiest(plan.role, signal_for(plan.kind));
   spdlog::info("{} {} at {:.2f} s", plan.kind, name, to_seconds(when - start));
-  failures_.push_back(failure_of(plan.kind, plan.role, name, when - start));
+  if (plan.kind != "stutter")
+    return failures_.push_back(failure_of(plan.kind, plan.role, name, when - start));
+  cluster_.wake(name);
+  stutterers_.push_back(name);
+  next_stutter_ = std::min(next_stutter_, when);
+}
+
+// It waits, as nothing else may ask a stopped node for its figures.
+void Faults::stutter() {
+  next_stutter_ += kStutterEvery;
+  std::vector<std::string> names = stutterers_;
+  std::erase_if(names, [this](const std::string& name) { return cluster_.is_down(name); });
+  for (const std::string& name : names) cluster_.inject(name, SIGSTOP);
+  std::this_thread::sleep_for(kStutter);
+  for (const std::string& name : names) cluster_.wake(name);
 }
 
 int Faults::busiest_zone() const {

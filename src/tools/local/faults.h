@@ -22,7 +22,7 @@ class Faults {
   // rolling restart moves on with each call.
   Time advance(Time start);
 
-  // The nodes that failed. A restart is no failure, and excuses nothing.
+  // The nodes that failed. A restart or a stutter is no failure, and excuses nothing.
   const std::vector<check::Fault>& failures() const { return failures_; }
   std::size_t restarted() const { return restarted_; }
   std::size_t still_to_restart() const { return to_restart_.size(); }
@@ -33,6 +33,7 @@ class Faults {
   void hit_zone(const std::string& kind, Time start);
   void bring_back(Time start);
   void roll_on(Time start);
+  void stutter();
   check::Fault failure_of(const std::string& kind, const std::string& role, const std::string& name,
                           Duration at) const;
 
@@ -42,6 +43,8 @@ class Faults {
   Duration end_;
   std::vector<check::Fault> failures_;
   std::vector<std::size_t> lost_with_zones_;  // Those of the failures that a return ends.
+  std::vector<std::string> stutterers_;
+  Time next_stutter_ = kNever;
   std::deque<std::string> to_restart_;
   bool front_was_stopped_ = false;
   std::size_t restarted_ = 0;

@@ -87,13 +87,15 @@ void check_zones(const Demand& demand, const ClusterShape& shape) {
 PlannedFault parse_fault(const std::string& text) {
   static const std::regex shape(R"((\d{1,7}(?:\.\d{0,9})?):((\w{1,9}):(\w{1,9})))");
   static const std::regex known(
-      "(kill|freeze):(stream|edge|store|director|etcd|zone)|(cut|isolate|return):zone|restart:all");
+      "(kill|freeze):(stream|edge|store|director|etcd|zone)|stutter:(stream|edge|store|director|"
+      "etcd)|"
+      "(cut|isolate|return):zone|restart:all");
   std::smatch parts;
   if (!std::regex_match(text, parts, shape) || !std::regex_match(parts.str(2), known)) {
     throw std::invalid_argument(
         "a fault is SECONDS:KIND:ROLE, where KIND is kill or freeze and ROLE is stream, edge, "
-        "store, director, etcd or zone. There are also cut:zone, isolate:zone, return:zone and "
-        "restart:all");
+        "store, director, etcd or zone. KIND may be stutter for any but a zone. There are also "
+        "cut:zone, isolate:zone, return:zone and restart:all");
   }
   return {from_seconds(std::stod(parts[1])), parts[3], parts[4]};
 }

@@ -81,6 +81,8 @@ TEST(SizeCluster, EdgesGetTheThreadsTheyNeedFromHalfOfTheCores) {
 
 TEST(ParseFault, TakesOnlyTheDocumentedForm) {
   EXPECT_EQ(parse_fault("7.5:freeze:etcd").at, 7500ms);
+  EXPECT_EQ(parse_fault("30:stutter:edge").kind, "stutter");
+  EXPECT_THROW(parse_fault("30:stutter:zone"), std::invalid_argument);
   for (const char* bad : {"", "5:kill", "-1:kill:edge", "5:cut:edge", "5:kill:db", "nan:kill:edge",
                           "5:kill:all", "5:restart:zone"}) {
     EXPECT_THROW(parse_fault(bad), std::invalid_argument) << bad;
