@@ -77,11 +77,27 @@ groups:
         annotations:
           summary: Over 1% of first frames take the cluster more than half of the promised 500 ms.
       - alert: ConvoyLateFrames
-        expr: rate(convoy_late_frames_total[2m]) > 0.001 * rate(convoy_frames_sent_total[2m])
+        # Frames that came late from a stream server are not the edge's fault.
+        expr: >-
+          (rate(convoy_late_frames_total[2m]) - rate(convoy_starved_frames_total[2m])
+            or rate(convoy_late_frames_total[2m]))
+          > 0.001 * rate(convoy_frames_sent_total[2m])
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} sends frames late, so the rate promise is at risk. Add edges."
+      - alert: ConvoyViewersLoseTheRate
+        expr: sum(convoy_held_up_viewers) > 0.05 * sum(convoy_fed_viewers) and sum(convoy_held_up_viewers) >= 20
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Over 5% of the viewers get their frames too late. If no node is sick, check the network.
+      - alert: ConvoyNodeSick
+        expr: max by (sick_node, cause) (convoy_sick) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.sick_node }} is sick ({{ $labels.cause }}). Check its machine."
       - alert: ConvoyCertificateExpires
         expr: convoy_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}

@@ -180,3 +180,29 @@ tests:
       - expr: sum by (lost_zone, short_of) (ALERTS{alertname="ConvoyZoneLossNotCovered", alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{lost_zone="north", short_of="slots"}', value: 1}]
+
+  - name: A sick node is named, and an edge is not blamed for frames that came late
+    interval: 1m
+    input_series:
+      - {series: 'convoy_sick{node="director-1", sick_node="stream-2", cause="stalls"}', values: 1x10}
+      - {series: 'convoy_frames_sent_total{node="starved"}', values: 0+1000x10}
+      - {series: 'convoy_late_frames_total{node="starved"}', values: 0+100x10}
+      - {series: 'convoy_starved_frames_total{node="starved"}', values: 0+100x10}
+      - {series: 'convoy_frames_sent_total{node="slow"}', values: 0+1000x10}
+      - {series: 'convoy_late_frames_total{node="slow"}', values: 0+100x10}
+      - {series: 'convoy_starved_frames_total{node="slow"}', values: 0x10}
+      - {series: convoy_fed_viewers, values: 1000x10}
+      - {series: convoy_held_up_viewers, values: 40x5 60x5}
+    promql_expr_test:
+      - expr: sum by (sick_node, cause) (ALERTS{alertname="ConvoyNodeSick", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{sick_node="stream-2", cause="stalls"}', value: 1}]
+      - expr: sum by (node) (ALERTS{alertname="ConvoyLateFrames", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{node="slow"}', value: 1}]
+      - expr: count(ALERTS{alertname="ConvoyViewersLoseTheRate"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="ConvoyViewersLoseTheRate", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{}', value: 1}]

@@ -18,6 +18,8 @@ export interface Moment extends Counts {
   viewers: number;
   receiving: number;
   streams: number;
+  /** Those receiving whose frames were later than the rate's margin, in the last 10 s. */
+  held_up?: number;
   unheard_edges: number;
   /** False if an edge that is alive has not reported lately, so that the three figures are old. */
   complete?: boolean;
@@ -31,6 +33,8 @@ export interface ClusterNode {
   admin_address?: string;
   state: string;
   obstacle: string;
+  /** The cause, if it is sick. */
+  sickness?: string;
   used: number;
   capacity: number;
   /** What would run out first. */

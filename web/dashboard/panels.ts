@@ -96,7 +96,10 @@ export function showLectures(lectures: BusyLecture[], choose: (chosen: BusyLectu
 
 function tile(node: ClusterNode): HTMLElement {
   const loaded = node.capacity > 0 && !["down", "silent"].includes(node.state);
-  const state = (node.state !== "drained" && node.obstacle) || node.state;
+  const state =
+    node.state === "sick"
+      ? `sick (${node.sickness})`
+      : (node.state !== "drained" && node.obstacle) || node.state;
   const facts = [
     loaded && node.state === "up" ? "" : state,
     loaded ? `${count(node.used)}/${count(node.capacity)}` : "",
@@ -114,7 +117,7 @@ export function showNodes(nodes: ClusterNode[]): void {
   const sections = ROLES.flatMap(([role, title]) => {
     const members = nodes.filter((node) => node.role === role);
     members.sort((a, b) => byName.compare(a.name, b.name));
-    const up = members.filter(({ state }) => state === "up" || state === "full").length;
+    const up = members.filter(({ state }) => ["up", "full", "probation"].includes(state)).length;
     const heading = `${title}: ${up} of ${members.length} up`;
     return [element("h3", "", heading), element("div", "tiles", ...members.map(tile))];
   });

@@ -9,6 +9,7 @@ export interface Indicator {
 }
 
 const WINDOW_SECONDS = 60;
+const SERVING = ["up", "full", "draining", "sick", "probation"];
 
 function lastMinute(history: Moment[]): Moment[] {
   const now = history.at(-1)?.time ?? 0;
@@ -39,9 +40,14 @@ function blindness(history: Moment[], status: Status): string | undefined {
 /** Whether no edge or no stream server serves. The director's troubles say which. */
 function isOut({ nodes }: Status): boolean {
   const serves = (wanted: string): boolean =>
-    nodes.some(({ role, state }) => role === wanted && ["up", "full", "draining"].includes(state));
+    nodes.some(({ role, state }) => role === wanted && SERVING.includes(state));
   // A director that has only just begun has heard of nobody.
   return nodes.length > 0 && !(serves("stream") && serves("edge"));
+}
+
+/** A few viewers' own networks are always slow, which is no fault of the cluster. */
+function areManyHeldUp({ held_up = 0, receiving }: Moment): boolean {
+  return held_up >= Math.max(20, 0.05 * receiving);
 }
 
 /** Sets the last minute against each promise. `status` is absent if the director does not answer. */
@@ -63,12 +69,18 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
     gain("recovered") > 0 && `${said("recovered")} requests to go on after a failure`,
     starved,
   ].filter(Boolean);
+  const totals = status?.totals;
+  const lateFaults = gain("late_frames") + (totals && areManyHeldUp(totals) ? 1 : 0);
+  const lateness = [
+    totals?.held_up && `${share(totals.held_up, totals.receiving)} of viewers are losing it now`,
+    `${said("late_frames")} frames left late`,
+  ].filter(Boolean);
   const busiest = status?.lectures[0];
   return [
     judge("Order", breaks.length, breaks.join(", ") || "no viewer interrupted"),
     starved
       ? judge("Rate", 1, starved)
-      : judge("Rate", gain("late_frames"), `${said("late_frames")} frames left late`),
+      : judge("Rate", lateFaults, lateness.join(", ")),
     outage
       ? judge("Start", 1, outage)
       : judge(

@@ -84,6 +84,15 @@ test("a refusal marks the start promise for one minute", () => {
   assert.deepEqual(verdicts(history), ["fine", "fine", "fine", "fine"]);
 });
 
+test("the rate is not fine while many viewers lose it, though no frame left late", () => {
+  const after = (held_up: number): Moment[] => [
+    moment(0, 0),
+    { ...moment(90, 0), receiving: 1000, held_up },
+  ];
+  assert.deepEqual(verdicts(after(30)), ["fine", "fine", "fine", "fine"]);
+  assert.deepEqual(verdicts(after(300)), ["fine", "check", "fine", "fine"]);
+});
+
 test("no report is never read as fine", () => {
   const quiet = [moment(0, 0), moment(30, 0), moment(90, 0)];
   const unknown = Array(4).fill("unknown");

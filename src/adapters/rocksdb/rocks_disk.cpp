@@ -196,7 +196,9 @@ rocksdb::Status RocksDisk::write(rocksdb::WriteBatch& batch, std::string changes
   batch.Delete(numbered_key(kSealPrefix, seal_));
   batch.Put(numbered_key(kSealPrefix, ++seal_), ChangeLog::encode(head));
   batch.Put(kHasReceiptKey, "");
+  const Time began = net::EventLoop::now();
   rocksdb::Status status = receipt_.write(*database_, batch, seal_);
+  write_times_.note(began, net::EventLoop::now());
   if (status.ok()) log_.advance(head);
   return status;
 }

@@ -13,6 +13,7 @@
 #include "adapters/rocksdb/purger.h"
 #include "adapters/rocksdb/receipt.h"
 #include "adapters/rocksdb/recent_values.h"
+#include "adapters/rocksdb/write_times.h"
 #include "base/core/file.h"
 #include "protocol/positions/disk.h"
 
@@ -47,6 +48,8 @@ class RocksDisk final : public Disk {
   void sweep(Slot slot, Saved done) override;
   void set_aside(std::vector<KeyRange> ranges) override;
   void save_state(std::string state, std::vector<KeyRange> discard, Saved done) override;
+
+  bool slow(Time now) const { return write_times_.slow(now); }
 
  private:
   struct Merge {
@@ -107,6 +110,7 @@ class RocksDisk final : public Disk {
   Time last_flush_ = net::EventLoop::now();
   Forgetting forgetting_;
   Purger purger_;
+  WriteTimes write_times_;
   RecentValues recent_;  // Never differs from the database.
 
   std::mutex group_mutex_;

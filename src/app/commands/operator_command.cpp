@@ -80,11 +80,16 @@ void print_status(const json& status) {
   fmt::print("Director {}, map version {}\n", text(status.at("director")),
              text(status.at("map_version")));
   if (totals.value("complete", true)) {
-    fmt::print("{} viewers connected, {} receiving, on {} streams\n\n", text(totals.at("viewers")),
+    fmt::print("{} viewers connected, {} receiving, on {} streams\n", text(totals.at("viewers")),
                text(totals.at("receiving")), text(totals.at("streams")));
   } else {
-    fmt::print("Viewers cannot be counted until every edge has reported\n\n");
+    fmt::print("Viewers cannot be counted until every edge has reported\n");
   }
+  if (const double held_up = totals.value("held_up", 0.0); held_up > 0) {
+    fmt::print("{:.0f} of those receiving ({:.1f}%) are losing the rate\n", held_up,
+               100 * held_up / totals.at("receiving").get<double>());
+  }
+  fmt::print("\n");
 
   print_zones(status.value("zones", json::array()));
   print_nodes(status.at("nodes"));

@@ -6,6 +6,7 @@
 #include "app/node/service.h"
 #include "app/site/dashboard.h"
 #include "roles/director/admin_api.h"
+#include "roles/director/leader.h"
 
 namespace convoy::node {
 namespace {
@@ -32,6 +33,16 @@ void measure_zones(Readings& out, const std::vector<ZoneOutlook>& outlooks) {
              "What would be missing without a zone. Absent where that is unknown");
   out.gauges("zone_loss_load", "lost_zone", "short_of", loads,
              "The share of the other zones' room that would be taken without a zone");
+}
+
+void measure_sickness(Readings& out, Time now, const Roster& roster) {
+  Readings::Table sick;
+  for (const auto& [name, node] : roster.entries()) {
+    if (node.ailment.phase(now) == Ailment::Phase::kSick && !node.drain_ordered)
+      sick[name][std::string(name_of(node.ailment.cause()))] = 1;
+  }
+  out.gauges("sick", "sick_node", "cause", sick,
+             "1 for each sick node that no operator has drained");
 }
 
 class DirectorService final : public Service {
@@ -71,6 +82,8 @@ class DirectorService final : public Service {
     out.gauge("last_backup_timestamp_seconds", last_backup_.unix_seconds(),
               "When the positions were last backed up, or 0");
     measure_zones(out, director_.outlooks(net::EventLoop::now()));
+    if (Leader* leader = director_.leader())
+      measure_sickness(out, net::EventLoop::now(), leader->roster());
   }
 
   std::optional<net::HttpResponse> serve_public(const net::HttpRequest& request) override {

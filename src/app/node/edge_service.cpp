@@ -158,7 +158,7 @@ class EdgeService final : public Service {
     if (auto trouble = library_.obstacle()) return trouble;
     if (edge_.stats().stream_servers == 0) return "waiting for a stream server";
     if (proxy_.unlisted()) return "the proxy does not list it: write the proxy's settings again";
-    if (member_.draining()) return kDrainingObstacle;
+    if (member_.withdrawn()) return kDrainingObstacle;
     return std::nullopt;
   }
 
@@ -212,6 +212,10 @@ class EdgeService final : public Service {
     out.counter("rate_changes", stats.rate_changes, "Changes of a stream's rate");
     out.counter("frames_sent", stats.frames_sent, "Frames sent, one for each viewer's copy");
     out.counter("late_frames", stats.late_frames, "Frames sent over 50 ms behind schedule");
+    out.counter("starved_frames", stats.starved_frames,
+                "Of those, the ones that had come late from a stream server");
+    out.gauge("held_up_viewers", stats.held_up,
+              "Viewers whose frames were over 265 ms late in the last 10 s");
     out.counter("messages_sent", stats.messages_sent, "Messages sent to viewers");
     out.counter("viewer_bytes_sent",
                 loop_.counters().viewers.bytes_sent + (multicast_ ? multicast_->bytes_sent() : 0),

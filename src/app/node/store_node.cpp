@@ -43,6 +43,8 @@ StoreNode::~StoreNode() = default;
 
 ReplicaStats StoreNode::stats() const { return parts_->replica.stats(); }
 
+bool StoreNode::disk_is_slow(Time now) const { return parts_->disk.slow(now); }
+
 void StoreNode::prepare_to_stop() { parts_->replica.prepare_to_stop(net::EventLoop::now()); }
 
 }  // namespace convoy::store

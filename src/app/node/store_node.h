@@ -30,6 +30,7 @@ class StoreNode {
   // Caught up, and counting in quorums.
   bool ready() const { return stats().phase == Phase::kServing; }
   ReplicaStats stats() const;
+  bool disk_is_slow(Time now) const;
   void prepare_to_stop();
 
  private:

@@ -19,7 +19,9 @@ class StoreService final : public Service {
  public:
   explicit StoreService(const Context& context)
       : replica_(context.loop, options_from(context)),
-        member_(context.loop, context.membership(NodeRole::kStore)) {
+        member_(context.loop, context.membership(NodeRole::kStore), {.load = [this](Time now) {
+                  return NodeLoad{.slow_disk = replica_.disk_is_slow(now)};
+                }}) {
     context.loop.add(member_);
   }
 

@@ -34,7 +34,7 @@ class StreamService final : public Service {
     // Edges that know it go on using it while the directors are away.
     if (!member_.joined() && server_.stats().edges == 0) return "waiting for a director";
     if (auto trouble = library_.obstacle()) return trouble;
-    if (member_.draining()) return kDrainingObstacle;
+    if (member_.withdrawn()) return kDrainingObstacle;
     return std::nullopt;
   }
 

@@ -223,6 +223,8 @@ Report encode(const LoadReport& report) {
     resource.set_room(static_cast<float>(room));
     resource.set_each(static_cast<float>(each));
   }
+  message.set_slow_disk(report.load.slow_disk);
+  message.set_held_up(report.load.held_up);
   message.set_streams(report.streams);
   message.set_receiving(report.receiving);
   message.set_arriving_streams(report.arrivals.streams);
@@ -260,6 +262,8 @@ std::optional<LoadReport> decode(const Report& message) {
                     .arrivals = {message.arriving_streams(), message.arriving_viewers()}};
   if (!std::isfinite(message.booked())) return std::nullopt;
   report.load.booked = message.booked();
+  report.load.slow_disk = message.slow_disk();
+  report.load.held_up = message.held_up();
   Resources& resources = report.load.resources;
   for (int index = 0; index < std::min<int>(message.resources_size(), resources.size()); ++index) {
     const control::Resource& resource = message.resources(index);

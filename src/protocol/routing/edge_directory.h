@@ -52,8 +52,11 @@ class EdgeDirectory {
   // It drains, and takes no newcomers. One that is told to stop while no other edge has room still
   // does.
   virtual bool turns_newcomers_away() const { return draining(); }
-  // Only an operator's order keeps it from serving, so it takes victims whom no other edge does.
+  // Only an operator's order or its sickness keeps it from serving, so it takes victims whom no
+  // other edge does.
   virtual bool is_last_resort() const { return false; }
+  // It drains because it is sick.
+  virtual bool taken_out() const { return false; }
   // It drains because it cannot save, while other edges can and have room.
   virtual bool stranded() const = 0;
   // It cannot save, and has heard nothing from most zones, or from anybody, for a second. Either

@@ -84,6 +84,12 @@ struct Resource {
 };
 using Resources = std::array<Resource, 2>;
 
+// A time in which a node stood still for longer than the rate's margin, and not for too much work.
+struct Stall {
+  Time began = Time::min();
+  Time ended = Time::min();
+};
+
 struct NodeLoad {
   std::uint32_t used = 0;  // Connected viewers, or slots.
   Indicators indicators;
@@ -92,6 +98,10 @@ struct NodeLoad {
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
   Resources resources;
   double booked = 0;  // The share of its room that is taken or promised.
+  Stall last_stall;   // A Member tells the director of each one once.
+  bool slow_disk = false;
+  // An edge's viewers whose frames were later than the rate's margin, in its last window.
+  std::uint32_t held_up = 0;
 
   // Up to 0.4.0, a node states only what is used.
   double booked_share() const { return booked > 0 || room == 0 ? booked : 1.0 * used / room; }

@@ -22,6 +22,10 @@ constexpr Duration kLongestRedial = 200ms;
 // at once and an earlier one by this much a beat, which still follows any real drift.
 constexpr Duration kClockSetback = 1ms;
 constexpr int kMaxWatchedStreams = 1000;
+// Beats are too far apart to show most stalls. So a node that is in doubt looks at the clock this
+// often, and a replica is in doubt for a while after it has been late.
+constexpr Duration kCloseWatch = 25ms;
+constexpr Duration kWaryFor = 30s;
 
 void add_watched(control::Report& report, const std::vector<LectureId>& lectures,
                  const std::vector<StreamSample>& streams) {
@@ -88,11 +92,12 @@ bool Member::has_refuge() const {
 }
 
 bool Member::turns_newcomers_away() const {
-  return stranded_ || turned_away_ || drain_ordered() || (leaving_ && has_refuge());
+  return stranded_ || taken_out_ || turned_away_ || drain_ordered() || (leaving_ && has_refuge());
 }
 
 bool Member::is_last_resort() const {
-  return drain_ordered() && !leaving_ && !turned_away_ && router_.needs_last_resort();
+  return (drain_ordered() || taken_out_) && !leaving_ && !turned_away_ &&
+         router_.needs_last_resort();
 }
 
 double Member::drain_share() const {
@@ -162,8 +167,23 @@ bool Member::others_have_room() const {
 Time Member::poll(Time now) {
   if (now >= forfeit_ends_) set_zone_level(granted_level_);
   if (now - control::kSilenceLimit > poll_due_) forfeit_zone_level(now);
-  return poll_due_ = std::min(
-             {consult_witnesses(now), tend_link(now), learn_without_director(now), forfeit_ends_});
+  return poll_due_ = std::min({watch_for_stalls(now), consult_witnesses(now), tend_link(now),
+                               learn_without_director(now), forfeit_ends_});
+}
+
+// A node that carries load reports its own stalls, as only it can tell them from too much work.
+Time Member::watch_for_stalls(Time now) {
+  const Time due = std::max(poll_due_, std::exchange(last_poll_, now));
+  if (idle_ && due < now - promise::kCoveredDelay) note_stall({due, now});
+  if (config_.self.role == NodeRole::kStore && due < now - 4 * kCloseWatch)
+    wary_until_ = now + kWaryFor;
+  return taken_out_ || now < wary_until_ ? now + kCloseWatch : kNever;
+}
+
+void Member::note_stall(const Stall& stall) {
+  if (stall.began <= stalls_noted_until_) return;
+  stalls_noted_until_ = stall.ended;
+  unreported_stall_ = std::max(unreported_stall_, stall.ended - stall.began);
 }
 
 // An edge may have been down at a closing, so its own disk is not enough.
@@ -349,7 +369,7 @@ Duration Member::redial_delay() { return random_between(random_, kShortestRedial
 void Member::lose_director() {
   if (!std::exchange(joined_, false)) return;
   spdlog::warn("{} lost director {}; carrying on with the last map", config_.self.name, director_);
-  stranded_ = false;  // Nobody would say when it ends.
+  stranded_ = taken_out_ = false;  // Nobody would say when it ends.
   // The last level may have been a passing low.
   keep_even_reserve();
   ++revision_;
@@ -408,6 +428,9 @@ control::Report Member::make_report(Time now) {
   reported_share_ = load.booked_share();
   const auto streams = source_.streams ? source_.streams(now) : std::vector<StreamSample>{};
   control::Report report = control::encode(summarise_load(cluster_clock(now), load, streams));
+  idle_ = load.used == 0;
+  note_stall(load.last_stall);
+  report.set_stall_ms(std::min<Duration>(std::exchange(unreported_stall_, {}), 1h) / 1ms);
   add_watched(report, watched_, streams);
   if (report.watched_size() > 0) report.set_watched_at_us(cluster_clock(now).count());
   return report;
@@ -476,11 +499,13 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   if (welcome) director_ = standing.director();
   clock_offset_ = welcome ? offset : std::max(offset, clock_offset_ - kClockSetback);
   watched_.assign(standing.watched_lectures().begin(), standing.watched_lectures().end());
-  if (!joined_ || drain_ordered_ != standing.drain_ordered() || stranded_ != standing.stranded()) {
+  if (!joined_ || drain_ordered_ != standing.drain_ordered() || stranded_ != standing.stranded() ||
+      taken_out_ != standing.taken_out()) {
     ++revision_;
   }
   turned_away_ = false;
   stranded_ = standing.stranded();
+  taken_out_ = standing.taken_out();
   drain_ordered_ = standing.drain_ordered();
   order_version_ = standing.order_version();
   surplus_ = standing.surplus();

@@ -58,6 +58,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   bool joined() const { return joined_; }
   // Another process has this node's name. It drains until a director accepts it.
   bool turned_away() const { return turned_away_; }
+  // It drains for another reason than sickness. A sick node is still ready, as it may be needed.
+  bool withdrawn() const { return leaving_ || stranded_ || turned_away_ || drain_ordered(); }
   // The name of that director, or of the last one.
   const NodeName& director() const { return director_; }
   // Asks for this node to be emptied, until the process ends. The caller watches its own load.
@@ -78,9 +80,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   std::uint64_t route_revision(const RouteKey& group) const override;
   std::vector<StreamServerEntry> stream_servers() const override { return stream_servers_; }
   bool lacks(const NodeName& node) const override { return !router_.map().nodes.contains(node); }
-  bool draining() const override {
-    return leaving_ || stranded_ || turned_away_ || drain_ordered();
-  }
+  bool draining() const override { return withdrawn() || taken_out_; }
+  bool taken_out() const override { return taken_out_; }
   bool turns_newcomers_away() const override;
   bool is_last_resort() const override;
   bool stranded() const override { return stranded_; }
@@ -145,6 +146,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
 
   bool has_refuge() const;
   bool drain_ordered() const { return drain_ordered_.value_or(config_.memory.drain_ordered); }
+  Time watch_for_stalls(Time now);
+  void note_stall(const Stall& stall);
   Time consult_witnesses(Time now);
   Time tend_link(Time now);
   Time learn_without_director(Time now);
@@ -194,6 +197,12 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   std::optional<bool> drain_ordered_;  // Absent until a director has said.
   bool leaving_ = false;
   bool stranded_ = false;
+  bool taken_out_ = false;
+  bool idle_ = true;  // At its last report.
+  Time last_poll_ = kNever;
+  Time wary_until_ = Time::min();
+  Time stalls_noted_until_ = Time::min();
+  Duration unreported_stall_{};
   bool turned_away_ = false;
   bool joined_ = false;
   std::vector<Call> calls_;  // One for each of config_.directors.

@@ -30,6 +30,7 @@ bool consume(std::string_view& text, std::string_view prefix) {
 }
 
 json describe_node(const Health& health, Time now, const Roster::Entry& entry) {
+  const bool sick = entry.ailment.phase(now) == Ailment::Phase::kSick;
   return {{"name", entry.info.name},
           {"role", role_name(entry.info.role)},
           {"zone", entry.info.zone},
@@ -39,15 +40,21 @@ json describe_node(const Health& health, Time now, const Roster::Entry& entry) {
           {"obstacle", health.obstacle_of(now, entry)},
           {"drain_ordered", entry.drain_ordered},
           {"stranded", entry.stranded},
+          {"sickness", sick ? name_of(entry.ailment.cause()) : ""},
+          {"taken_out", entry.taken_out},
           {"used", entry.used},
           {"capacity", entry.capacity()},
           {"limited_by", wire::name_of(entry.tightest)}};
 }
 
 json describe_moment(const Monitor::Moment& moment) {
-  json object{{"time", to_seconds(moment.clock)},      {"viewers", moment.viewers},
-              {"receiving", moment.receiving},         {"streams", moment.streams},
-              {"unheard_edges", moment.unheard_edges}, {"complete", moment.complete}};
+  json object{{"time", to_seconds(moment.clock)},
+              {"viewers", moment.viewers},
+              {"receiving", moment.receiving},
+              {"streams", moment.streams},
+              {"unheard_edges", moment.unheard_edges},
+              {"held_up", moment.held_up},
+              {"complete", moment.complete}};
   for (const IndicatorField& field : kIndicatorFields) {
     object[field.name] = moment.indicators.*field.member;
   }
@@ -144,6 +151,7 @@ AdminResponse serve_drain(const Director& director, Leader& leader, Time now,
   if (method == "PUT" || method == "DELETE") {
     if (const auto problem = roster.order_drain(now, name, method == "PUT", leader.clock(now)))
       return fail(409, *problem);
+    if (method == "DELETE") leader.pardon(now, name);
   } else if (method != "GET") {
     return fail(405, "use GET, PUT or DELETE");
   }

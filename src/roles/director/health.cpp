@@ -12,6 +12,16 @@ constexpr std::uint32_t kShardBits = 64;
 constexpr std::uint32_t kQuorumOfThree = 2;  // No larger shard can grow.
 constexpr Duration kReportOverdue = control::kBeatInterval * 5 / 2;
 
+// Empty if it has none, or an operator has seen to it.
+std::string describe_ailment(Time now, const Roster::Entry& node) {
+  if (node.drain_ordered || node.leaving) return "";
+  const std::string_view cause = name_of(node.ailment.cause());
+  if (node.ailment.phase(now) == Ailment::Phase::kSick)
+    return fmt::format("Sick ({}), and {}", cause, node.taken_out ? "taken out" : "still in use");
+  if (!node.ailment.shares_trouble(now)) return "";
+  return fmt::format("Trouble that most of their role share ({}), so none is taken out", cause);
+}
+
 }  // namespace
 
 void Health::hear(Time now, const NodeName& name, Condition condition) {
@@ -41,10 +51,13 @@ bool Health::serves(Time now, const Roster::Entry& node) const {
 
 std::string_view Health::state_of(Time now, const Roster::Entry& node) const {
   if (!node.alive) return "down";
+  const Ailment::Phase phase = node.ailment.phase(now);
+  if (phase == Ailment::Phase::kSick && !node.drain_ordered && !node.leaving) return "sick";
   if (node.drained()) return "drained";
   if (node.info.draining) return "draining";
   if (condition_of(now, node) == nullptr) return "silent";
   if (!serves(now, node)) return "unready";
+  if (phase == Ailment::Phase::kProbation) return "probation";
   return node.info.full ? "full" : "up";
 }
 
@@ -137,6 +150,8 @@ std::vector<std::string> Health::troubles(Time now) const {
   std::map<std::string, std::vector<NodeName>> afflicted;
   for (const auto& [name, node] : roster_.entries()) {
     const std::string obstacle = obstacle_of(now, node);
+    if (const std::string ailment = describe_ailment(now, node); !ailment.empty())
+      afflicted[ailment].push_back(name);
     if (is_missing(now, node)) {
       afflicted[node.alive ? "No report" : "Down"].push_back(name);
     } else if (!obstacle.empty() && !node.leaving && !node.drain_ordered) {

@@ -25,7 +25,7 @@ class Health {
   bool serves(Time now, const Roster::Entry& node) const;
   // In their order. Empty if no replica reports one.
   std::vector<Shard> shards(Time now) const;
-  // down, silent, drained, draining, unready, full or up.
+  // down, sick, silent, drained, draining, unready, probation, full or up.
   std::string_view state_of(Time now, const Roster::Entry& node) const;
   // Why the node does not serve, in its own words. Empty if it does, or does not report.
   std::string obstacle_of(Time now, const Roster::Entry& node) const;

@@ -150,6 +150,7 @@ bool Leader::take_report(Time now, const Peer& peer, const control::Report& mess
   auto report = control::decode(message);
   if (!report) return false;
   roster_.note_load(now, peer.name, report->load);
+  if (message.stall_ms() > 0) roster_.note_stall(now, peer.name, message.stall_ms() * 1ms);
   if (peer.role != NodeRole::kEdge) return true;
   monitor_.count(peer.name, report->load.indicators);
   monitor_.sight(peer.name, decode_sighting(message));
@@ -167,6 +168,7 @@ void Leader::answer(Time now, LinkId link, Peer& peer) {
     standing.set_drain_ordered(entry.drain_ordered);
     standing.set_order_version(entry.order_version);
     standing.set_stranded(entry.stranded);
+    standing.set_taken_out(entry.taken_out);
     if (peer.role == NodeRole::kEdge) {
       standing.set_crowded_from(entry.crowded_from);
       standing.set_surplus(entry.surplus);
@@ -241,6 +243,7 @@ void Leader::take_over(Time now) {
   spdlog::info("{} takes over with map version {} and {} placed groups", name_,
                router_.map().version, router_.map().placements.size());
   for (const auto& [name, node] : router_.map().nodes) roster_.expect(now, node);
+  roster_.review_ailments(now, reserve_nodes_);
   roster_.review_room(now, reserve_nodes_);  // Or the first answers would open the reserve.
   publish(roster_.changes_to(router_.map()));
   taken_over_ = true;
@@ -249,6 +252,16 @@ void Leader::take_over(Time now) {
   for (auto& [link, peer] : peers_) {
     if (!peer.name.empty()) answer(now, link, peer);
   }
+}
+
+void Leader::review_ailments(Time now) {
+  for (const LinkId link : roster_.review_ailments(now, reserve_nodes_))
+    answer(now, link, peers_.at(link));
+}
+
+void Leader::pardon(Time now, const NodeName& name) {
+  roster_.pardon(name);
+  review_ailments(now);
 }
 
 void Leader::tick(Time now) {
@@ -263,6 +276,7 @@ void Leader::tick(Time now) {
   }
   const std::set<NodeName> stranded = strandings_.decide(now, roster_.entries(), edge_reports_);
   for (const LinkId link : roster_.strand(now, stranded)) answer(now, link, peers_.at(link));
+  review_ailments(now);
   roster_.review_room(now, reserve_nodes_);
   roster_.review_slots(reserve_nodes_);
   roster_.review_shares();

@@ -35,6 +35,8 @@ class Leader : public LinkHandler {
   Monitor& monitor() { return monitor_; }
   const Health& health() const { return health_; }
   EditionRelay& editions() { return editions_; }
+  // For an operator who has mended a sick node.
+  void pardon(Time now, const NodeName& name);
   // Whether that node's library goes by the editions with this receipt.
   bool has_learned(const Roster::Entry& node, std::uint64_t receipt) const;
 
@@ -62,6 +64,7 @@ class Leader : public LinkHandler {
   bool take_hello(Time now, LinkId link, Peer& peer, const control::Hello& hello);
   bool take_report(Time now, const Peer& peer, const control::Report& message);
   void take_over(Time now);
+  void review_ailments(Time now);
   void answer(Time now, LinkId link, Peer& peer);
   const Bytes& encoded_map();
   void publish(const MapDelta& delta);

@@ -21,15 +21,29 @@ const control::Note& note_on(const control::Map& record, const NodeName& name) {
   return found != record.notes().end() ? *found : control::Note::default_instance();
 }
 
-std::string serialise(const Roster& roster) {
+Ailment::Record ailment_in(const control::Note& note) {
+  const bool known = note.phase() <= static_cast<std::uint32_t>(Ailment::Phase::kProbation) &&
+                     note.cause() <= static_cast<std::uint32_t>(Ailment::Cause::kSlowDisk);
+  if (!known) return {};
+  return {static_cast<Ailment::Phase>(note.phase()), static_cast<Ailment::Cause>(note.cause()),
+          note.spells()};
+}
+
+std::string serialise(Time now, const Roster& roster) {
   control::Map record = control::encode(ClusterMap{.nodes = roster.record()});
   for (const auto& [name, entry] : roster.entries()) {
-    if (entry.order_version == 0 && !entry.leaving && entry.recorded_room == 0) continue;
+    const Ailment::Record ailment = entry.ailment.record(now);
+    if (entry.order_version == 0 && !entry.leaving && entry.recorded_room == 0 &&
+        ailment.spells == 0)
+      continue;
     control::Note& note = *record.add_notes();
     note.set_node(name);
     note.set_order_version(entry.order_version);
     note.set_room(entry.recorded_room);
     note.set_leaving(entry.leaving);
+    note.set_spells(ailment.spells);
+    note.set_phase(static_cast<std::uint32_t>(ailment.phase));
+    note.set_cause(static_cast<std::uint32_t>(ailment.cause));
   }
   return record.SerializeAsString();
 }
@@ -55,7 +69,7 @@ void MemberRecord::poll(Time now, Roster& roster) {
     const control::Map record = parse(*stored_);
     for (const auto& [name, node] : nodes_of(record)) {
       const control::Note& note = note_on(record, name);
-      roster.recall(now, node, note.order_version(), note.leaving(), note.room());
+      roster.recall(now, node, note.order_version(), note.leaving(), note.room(), ailment_in(note));
     }
     merged_ = true;
   }
@@ -71,7 +85,7 @@ void MemberRecord::poll(Time now, Roster& roster) {
     });
     return;
   }
-  const std::string wanted = serialise(roster);
+  const std::string wanted = serialise(now, roster);
   if (wanted == *stored_) return;
   busy_ = true;
   etcd_.put(kKey, wanted, [this, wanted](std::optional<bool> written) {

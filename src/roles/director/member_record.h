@@ -8,9 +8,9 @@
 
 namespace convoy {
 
-// Keeps the roster's copy in etcd, for the next director: which nodes exist, and which an operator
-// has drained. Live nodes say the same themselves, so a lost or old copy matters only for dead
-// ones.
+// Keeps the roster's copy in etcd, for the next director: which nodes exist, which an operator
+// has drained, and which have been sick. Live nodes tell the first two themselves, and show the
+// third again, so a lost or old copy matters little.
 class MemberRecord {
  public:
   static constexpr const char* kKey = "/convoy/v1/members";

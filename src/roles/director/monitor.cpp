@@ -72,12 +72,14 @@ void Monitor::count(const NodeName& edge, const Indicators& totals) {
 
 void Monitor::record_moment(Duration clock, const Census& census, std::size_t unheard_edges) {
   Sum viewers;
+  std::uint64_t held_up = 0;
   Flow all;
   std::map<GroupKey, Flow> flows;
   for (const bool current : {true, false}) {
     for (const LoadReport* report : current ? census.current : census.doubtful) {
       const std::uint32_t used = report->load.used;
       viewers.add(used, current ? std::min(report->arrivals.receiving, used) : used);
+      held_up += report->load.held_up;
       all.add(*report, current);
       for (const GroupLoad& load : report->groups) flows[load.group].add(load, current);
     }
@@ -89,10 +91,12 @@ void Monitor::record_moment(Duration clock, const Census& census, std::size_t un
                     flow.streams.nearest_to(last.streams), flow.edges};
   }
   const Moment last = moments_.empty() ? Moment{} : moments_.back();
+  const std::uint64_t receiving = all.receiving.nearest_to(last.receiving);
   moments_.push_back({.clock = clock,
                       .viewers = viewers.nearest_to(last.viewers),
-                      .receiving = all.receiving.nearest_to(last.receiving),
+                      .receiving = receiving,
                       .streams = all.streams.nearest_to(last.streams),
+                      .held_up = std::min(held_up, receiving),
                       .unheard_edges = unheard_edges,
                       .complete = census.complete,
                       .indicators = counted_});

@@ -17,6 +17,7 @@ class Monitor {
     std::uint64_t viewers = 0;
     std::uint64_t receiving = 0;
     std::uint64_t streams = 0;
+    std::uint64_t held_up = 0;  // Of those receiving. See NodeLoad.
     std::size_t unheard_edges = 0;
     bool complete = false;  // Every edge that is alive has reported lately.
     Indicators indicators;  // Counted since this director took over.

@@ -10,6 +10,7 @@
 #include "protocol/routing/control_link.h"
 #include "protocol/routing/reserve.h"
 #include "roles/director/share.h"
+#include "roles/director/triage.h"
 #include "roles/director/zone_levels.h"
 
 namespace convoy {
@@ -33,6 +34,9 @@ constexpr double kLevelRisesPerSecond = 0.01;
 
 constexpr double kFullFrom = 0.97;  // Shares of an edge's limit. The gap keeps the map steady.
 constexpr double kFullUntil = 0.92;
+
+// An edge on probation counts for one in so many of its capacity, in hashing and in placement.
+constexpr std::uint32_t kProbationOneIn = 10;
 
 // Only `each` is set.
 Resources mean_viewer(const std::map<NodeName, Roster::Entry>& entries) {
@@ -73,9 +77,17 @@ double zone_limit(const Roster::Entry& edge) {
 }
 
 void update_draining(Time now, Roster::Entry& entry) {
-  const bool draining = entry.drain_ordered || entry.leaving || entry.stranded;
+  const bool passes = entry.leaving || entry.stranded;
+  const bool draining = entry.drain_ordered || passes || entry.taken_out;
   if (std::exchange(entry.info.draining, draining) != draining) entry.draining_since = now;
-  entry.info.drain_passes = draining && !entry.drain_ordered;
+  entry.info.drain_passes = passes && !entry.drain_ordered;
+}
+
+void update_capacity(Time now, Roster::Entry& edge) {
+  const std::uint32_t whole = edge.stated_capacity > 0 ? edge.stated_capacity : kUsualEdgeViewers;
+  edge.info.capacity = edge.ailment.phase(now) == Ailment::Phase::kProbation
+                           ? std::max(whole / kProbationOneIn, 1U)
+                           : edge.stated_capacity;
 }
 
 void learn_order(Roster::Entry& entry, bool drain, std::uint64_t version) {
@@ -113,11 +125,12 @@ void Roster::expect(Time now, const NodeInfo& node) {
 }
 
 void Roster::recall(Time now, const NodeInfo& node, std::uint64_t order_version, bool left,
-                    std::uint32_t room) {
+                    std::uint32_t room, const Ailment::Record& ailment) {
   Entry& entry =
       entries_.try_emplace(node.name, Entry{.info = node, .last_heard = now}).first->second;
   learn_order(entry, node.draining, order_version);
   if (entry.recorded_room == 0) entry.recorded_room = room;
+  entry.ailment.recall(now, ailment);
   if (entry.link == 0 && left) entry.leaving = true;
   if (entry.link != 0) update_draining(now, entry);
 }
@@ -128,6 +141,7 @@ std::map<NodeName, NodeInfo> Roster::record() const {
     NodeInfo& node = nodes[name] = entry.info;
     node.forget_passing_marks();
     node.draining = entry.drain_ordered;
+    if (entry.process != 0) node.capacity = entry.stated_capacity;
   }
   return nodes;
 }
@@ -156,7 +170,10 @@ LinkId Roster::join(Time now, const NodeInfo& node, LinkId link, std::optional<b
     spdlog::info("{} {} is up at {}", role_name(node.role), node.name, node.address);
   // Other nodes carry what it last reported.
   if (!entry.alive || entry.process != process) entry.booked = 0;
+  if (entry.process != 0 && entry.process != process && !entry.leaving)
+    entry.ailment.note_crash(now);
   entry.info = node;
+  entry.stated_capacity = node.capacity;
   entry.alive = true;
   if (std::exchange(entry.process, process) != process) {
     entry.impairment = Impairment::kNone;
@@ -194,6 +211,8 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   entry.resources = load.resources;
   entry.shards_reached = load.shards_reached;
   entry.last_report = now;
+  if (load.used > 0 || entry.info.role == NodeRole::kStore) entry.ailment.note_load(now);
+  if (load.slow_disk) entry.ailment.note_slow_disk(now);
 }
 
 void Roster::note_condition(Time now, const NodeName& name, const Condition& condition) {
@@ -393,6 +412,21 @@ std::vector<LinkId> Roster::strand(Time now, const std::set<NodeName>& edges) {
     if (entry.stranded) spdlog::warn("edge {} is cut off from the position store: draining", name);
     update_draining(now, entry);
     if (entry.link != 0) links.push_back(entry.link);
+  }
+  return links;
+}
+
+std::vector<LinkId> Roster::review_ailments(Time now, double reserve_nodes) {
+  const std::set<NodeName> out = triage(now, entries_, reserve_nodes);
+  std::vector<LinkId> links;
+  for (auto& [name, entry] : entries_) {
+    if (entry.info.role == NodeRole::kEdge && entry.link != 0) update_capacity(now, entry);
+    if (entry.taken_out == out.contains(name)) continue;
+    entry.taken_out = !entry.taken_out;
+    spdlog::info("{} is {}", name, entry.taken_out ? "taken out" : "let back in");
+    if (entry.link == 0) continue;
+    update_draining(now, entry);
+    links.push_back(entry.link);
   }
   return links;
 }

@@ -9,6 +9,7 @@
 #include "protocol/routing/cluster_map.h"
 #include "protocol/routing/condition.h"
 #include "protocol/routing/load_report.h"
+#include "roles/director/ailment.h"
 
 namespace convoy {
 
@@ -45,6 +46,10 @@ class Roster {
     bool leaving = false;
     bool stranded = false;  // See Strandings.
     bool severed = false;   // See EdgeDirectory.
+    Ailment ailment;
+    bool taken_out = false;  // It drains because it is sick.
+    // `info.capacity` as the node states it. On probation, the map shows a part of it.
+    std::uint32_t stated_capacity = 0;
     Time draining_since{};
     std::uint32_t used = 0;
     std::uint32_t room = 0;
@@ -72,7 +77,7 @@ class Roster {
   void expect(Time now, const NodeInfo& node);
   // A node of etcd's record, where `draining` is an operator's order.
   void recall(Time now, const NodeInfo& node, std::uint64_t order_version, bool left,
-              std::uint32_t room = 0);
+              std::uint32_t room = 0, const Ailment::Record& ailment = {});
   std::map<NodeName, NodeInfo> record() const;
 
   // Whether a node of that name counts as alive, and has no link yet.
@@ -89,6 +94,9 @@ class Roster {
   void hear(Time now, const NodeName& name, bool leaving);
   void note_load(Time now, const NodeName& name, const NodeLoad& load);
   void note_condition(Time now, const NodeName& name, const Condition& condition);
+  void note_stall(Time now, const NodeName& name, Duration length) {
+    entries_.at(name).ailment.note_stall(now, length);
+  }
   void note_order_heard(const NodeName& name, std::uint64_t version);
   void note_severed(const NodeName& name, bool severed) { entries_.at(name).severed = severed; }
   void lose_link(Time now, const NodeName& name);
@@ -96,11 +104,15 @@ class Roster {
   // Returns why not, or nothing if the order stands. `clock` is the cluster's.
   std::optional<std::string> order_drain(Time now, const NodeName& name, bool drain,
                                          Duration clock = {});
+  // Ends a node's sickness or probation, and forgets its earlier spells.
+  void pardon(const NodeName& name) { entries_.at(name).ailment.pardon(); }
   // False if the node is alive. One that starts again joins as a new one.
   bool forget(const NodeName& name);
   // These edges drain, and no others for that reason. Returns the links of those to whom it is
   // news.
   std::vector<LinkId> strand(Time now, const std::set<NodeName>& edges);
+  // Takes sick nodes out, and lets them back. Returns the links of those to whom that is news.
+  std::vector<LinkId> review_ailments(Time now, double reserve_nodes);
 
   // Marks the overdue as dead, and returns their links.
   std::vector<LinkId> expire(Time now);

@@ -28,7 +28,7 @@ std::set<NodeName> Strandings::decide(Time now, const std::map<NodeName, Roster:
     const auto node = nodes.find(name);
     if (node == nodes.end()) continue;
     const Roster::Entry& edge = node->second;
-    if (edge.link == 0 || edge.drain_ordered || edge.leaving) continue;
+    if (edge.link == 0 || edge.drain_ordered || edge.leaving || edge.taken_out) continue;
     edges.emplace_back(&edge, report.load.shards_reached);
     if (is_witness(now, edge)) reached_anywhere |= report.load.shards_reached;
   }

@@ -41,7 +41,9 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
           .room = static_cast<std::uint32_t>(now.room),
           .tightest = now.tightest,
           .resources = now.resources,
-          .booked = now.booked};
+          .booked = now.booked,
+          .last_stall = now.last_stall,
+          .held_up = static_cast<std::uint32_t>(now.held_up)};
 }
 
 std::size_t Edge::viewers() const { return connections_->places_taken(); }

@@ -24,6 +24,8 @@ struct EdgeStats {
   // Now.
   std::uint64_t viewers = 0;
   std::uint64_t fed_viewers = 0;  // On a stream, or waiting for one to pass.
+  std::uint64_t held_up = 0;      // As NodeLoad has these two.
+  Stall last_stall;
   std::uint64_t streams = 0;
   std::uint64_t streams_from_other_zones = 0;
   std::uint64_t stream_servers = 0;  // Those that answer.
@@ -46,8 +48,9 @@ struct EdgeStats {
   LatencyHistogram first_frames;     // From a request's arrival.
   std::uint64_t merges = 0;
   std::uint64_t rate_changes = 0;
-  std::uint64_t frames_sent = 0;  // One for each viewer's copy.
-  std::uint64_t late_frames = 0;  // Of those, over 50 ms behind schedule.
+  std::uint64_t frames_sent = 0;     // One for each viewer's copy.
+  std::uint64_t late_frames = 0;     // Of those, over 50 ms behind schedule.
+  std::uint64_t starved_frames = 0;  // Of those, the ones that had come late from their server.
   std::uint64_t messages_sent = 0;
   std::uint64_t bytes_sent = 0;
   std::uint64_t frame_bytes_sent = 0;  // Payloads as they leave: once for all, under multicast.

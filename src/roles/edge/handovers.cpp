@@ -124,9 +124,10 @@ bool Handovers::may_offer(Time now, const SharedStream& stream) const {
   if (stream.members().empty() || offers_.contains(stream.id())) return false;
   const Failures failures = failures_of(stream);
   if (now < failures.last + rest_after(failures.count)) return false;
-  // Streams whose viewers go unsaved do not wait to settle.
+  // Streams whose viewers go unsaved do not wait to settle, and a sick edge's may never.
+  const bool urgent = cannot_save() || directory_.taken_out();
   return stream.planned() || stream.kept_apart() ||
-         (cannot_save() && stream.running() && now >= stream.start_time + Mover::kRound);
+         (urgent && stream.running() && now >= stream.start_time + Mover::kRound);
 }
 
 bool Handovers::offer_refuge(Time now, SharedStream& stream, const std::vector<Viewer*>& viewers) {

@@ -45,6 +45,7 @@ void PathReports::on_report(Time now, const wire::Late& late, const OwnDelays& o
     if (own_before(now - ago) == 0s) note_loss(now - ago);
   }
   if (late.worst >= own_before(now) + wire::kDelayOfALoss) note_loss(now);
+  if (late.worst > promise::kCoveredDelay) held_up_until_ = now + promise::kRateWindow;
   brake_.forget_until(now);
   for (std::size_t i = 0; i < late.hold.size() && brake_.size() < kMostHolds; ++i) {
     brake_.hold(late.hold[i], now + std::min(late.hold_for[i], promise::kRateWindow));

@@ -29,6 +29,8 @@ class PathReports {
   void note_round_trip(Time now, const PathState& path);
 
   bool reports() const { return reports_; }
+  // A frame of the rate's last window came later than its margin allows.
+  bool held_up(Time now) const { return now < held_up_until_; }
   bool needs_lead_in_to(Frame first) const { return led_in_to_ != first; }
   const Brake& brake() const { return brake_; }
   void on_rewound(Frame by) { brake_.step_back(by); }
@@ -47,6 +49,7 @@ class PathReports {
   wire::RequestId request_ = 0;
   Brake brake_;
   Time lagging_until_ = Time::min();
+  Time held_up_until_ = Time::min();
   Time delayed_at_ = Time::min();
   Time rough_until_ = Time::min();
   Time hurried_until_ = Time::min();

@@ -115,6 +115,7 @@ class SharedStream {
     Time paced;
     Time next_care;
     Time next_advice;
+    Time held_up_until;                  // A window of the rate after it was last too late.
     std::optional<Needs> planned_needs;  // As its merge group was last told.
     bool planned = false;
     bool kept_apart = false;

@@ -198,7 +198,8 @@ Duration StreamTable::watched_since(StreamId id) {
 }
 
 Time StreamTable::poll(Time now) {
-  own_delays_.note(now, poll_due_);
+  note_delay(now);
+  if (now >= next_count_) count_held_up(now);
   // Releasing first brings both sides of a merge up to date.
   release_due(now);
   review_audiences(now);
@@ -212,6 +213,25 @@ Time StreamTable::poll(Time now) {
   return next;
 }
 
+void StreamTable::note_delay(Time now) {
+  own_delays_.note(now, poll_due_);
+  if (poll_due_ < now - promise::kCoveredDelay && !busy_)
+    sender_.stats().last_stall = {poll_due_, now};
+}
+
+void StreamTable::count_held_up(Time now) {
+  next_count_ = now + 1s;
+  std::uint64_t count = 0;
+  for (const auto& [id, stream] : streams_) {
+    count += now < stream.upkeep_.held_up_until
+                 ? std::ssize(stream.members())
+                 : std::ranges::count_if(stream.members(), [now](const Viewer* viewer) {
+                     return viewer->path.held_up(now);
+                   });
+  }
+  sender_.stats().held_up = count;
+}
+
 void StreamTable::schedule_release(SharedStream& stream) {
   stream_wakes_.bring_forward(stream.upkeep_.wake, stream.next_release(), stream.id());
 }
@@ -219,7 +239,10 @@ void StreamTable::schedule_release(SharedStream& stream) {
 void StreamTable::release_due(Time now) {
   while (gather_due(now)) {
     for (SharedStream* stream : due_) {
-      if (stream->next_due() < now - kLongestCatchUp) slip(now, *stream);
+      const Time due = stream->next_due();
+      if (due < now - promise::kCoveredDelay)
+        stream->upkeep_.held_up_until = now + promise::kRateWindow;
+      if (due < now - kLongestCatchUp) slip(now, *stream);
       release(now, *stream);
       schedule_release(*stream);
     }
@@ -263,7 +286,11 @@ void StreamTable::release(Time now, SharedStream& stream) {
   const bool late = stream.next_due() < now - kLate;
   const std::uint64_t sent_before = sender_.stats().frames_sent;
   stream.release(now, last_hop_, leaving);
-  if (late) sender_.stats().late_frames += sender_.stats().frames_sent - sent_before;
+  if (late) {
+    const std::uint64_t sent = sender_.stats().frames_sent - sent_before;
+    sender_.stats().late_frames += sent;
+    if (own_delays_.worst_between(now - kLate, now) == 0s) sender_.stats().starved_frames += sent;
+  }
   for (Viewer* viewer : leaving) unseat(*viewer);
   if (leaving = stream.finished(); !leaving.empty()) {
     // A listener is told first where its channel ends, and so waits for the last datagram.

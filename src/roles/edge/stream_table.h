@@ -71,6 +71,8 @@ class StreamTable : SourcePool::Listener {
   void brake(Time now, Viewer& viewer, const wire::Late& late);
   // The share of lone viewers that may go in small messages. The rest steer only in full batches.
   void set_steering_share(double share) { steering_share_ = share; }
+  // While the edge is busy, a long turn is no stall.
+  void set_busy(bool busy) { busy_ = busy; }
 
   LinkDebt& debt() const { return sender_.pacer().debt(); }
   SourcePool& sources() { return sources_; }
@@ -94,6 +96,8 @@ class StreamTable : SourcePool::Listener {
   void on_source_lost(Time now, StreamId id) override;
   Duration watched_since(StreamId id) override;
 
+  void note_delay(Time now);
+  void count_held_up(Time now);
   void release_due(Time now);
   // Fills `due_` with the next few streams that are due. False if there is none.
   bool gather_due(Time now);
@@ -136,6 +140,8 @@ class StreamTable : SourcePool::Listener {
   Time postponed_until_;
   Time poll_due_ = kNever;
   OwnDelays own_delays_;
+  Time next_count_;
+  bool busy_ = false;
   double steering_share_ = 1;
 };
 

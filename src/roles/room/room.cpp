@@ -64,6 +64,10 @@ double Room::link_rate() const {
 
 bool Room::troubled() const { return trouble_ >= kBrief; }
 
+bool Room::busy() const {
+  return usage_.saturated && usage_.processor + usage_.greeting > kBusyProcessor;
+}
+
 Shortage Room::guard() const { return troubled() ? short_of_ : Shortage::kNone; }
 
 bool Room::look(Time now, const Carried& carried) {

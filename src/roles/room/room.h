@@ -45,6 +45,8 @@ class Room {
   // Until its gauges have been read, it sets no limit.
   bool measured() const { return measured_; }
   bool troubled() const;
+  // Its own work has just filled the processor, which would explain a long turn.
+  bool busy() const;
   // Why newcomers are kept out whatever the load, or kNone.
   Shortage guard() const;
   // The trouble is the link's, and has not just ended.

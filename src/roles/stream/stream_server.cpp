@@ -289,7 +289,9 @@ Shortage StreamServer::guard(const EdgeLink& edge) const {
 // After a shorter stall only they know: one that was paused too is still waiting, and one that gave
 // up has reset its link.
 void StreamServer::drop_edges_after_stall(Time now) {
-  if (asleep_ || now - next_tick_ <= kEdgeSilence) return;
+  if (asleep_) return;
+  if (now - next_turn() > promise::kCoveredDelay && !room_.busy()) last_stall_ = {next_turn(), now};
+  if (now - next_tick_ <= kEdgeSilence) return;
   spdlog::warn("this process stalled for {:.1f} s: dropping {} streams",
                to_seconds(now - next_tick_), stats_.streams);
   const Time stalled_at = std::exchange(next_tick_, now);
@@ -334,7 +336,8 @@ NodeLoad StreamServer::report() const {
           .room = static_cast<std::uint32_t>(room_millislots() / 1000),
           .tightest = tightest(),
           .booked = static_cast<double>(stats_.used_millislots + promised_millislots()) /
-                    static_cast<double>(room_millislots())};
+                    static_cast<double>(room_millislots()),
+          .last_stall = last_stall_};
 }
 
 bool StreamServer::has_room(const EdgeLink& edge, std::uint64_t millislots,

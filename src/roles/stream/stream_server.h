@@ -157,6 +157,7 @@ class StreamServer : public LinkHandler, public Actor {
   std::deque<std::shared_ptr<Shipment>> under_way_;
   stream_link::Orders orders_;  // Reused, to keep its memory.
   Time next_tick_;
+  Stall last_stall_;
   std::uint64_t ticks_ = 0;
   int resting_ticks_ = 0;  // So many from `next_tick_` on are left out.
   bool asleep_ = true;     // All its links are, so its turns are a roll call apart.

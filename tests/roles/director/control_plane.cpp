@@ -47,6 +47,8 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
     NodeLoad now{node.used, node.indicators};
     now.shards_reached = node.shards_reached;
     now.room = node.room;
+    now.last_stall = node.last_stall;
+    now.slow_disk = node.slow_disk;
     return now;
   };
   const auto streams = [&node](Time now) {

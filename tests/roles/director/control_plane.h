@@ -41,6 +41,8 @@ class ControlPlane {
     std::uint32_t room = 0;
     Indicators indicators;
     std::uint64_t shards_reached = ~std::uint64_t{0};
+    Stall last_stall;
+    bool slow_disk = false;
     Condition condition;
     std::vector<StreamSample> streams;  // Their positions are phases.
     MadeUpLibrary library;

@@ -1,0 +1,161 @@
+// A node that stalls or crashes again and again is named and left, and a healthy one never is.
+
+#include <nlohmann/json.hpp>
+
+#include "roles/director/admin_api.h"
+#include "roles/director/leader.h"
+#include "simulation/costs.h"
+
+namespace convoy::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr Duration kOnset = 15s;
+constexpr Duration kEnd = 70s;
+
+class SickNodes : public ::testing::Test {
+ protected:
+  // From the onset until the end, about once in `every`.
+  void stutter(Node& node, Duration shortest, Duration longest, Duration every) {
+    Random random(kSeed);
+    for (Duration from = kOnset; from < kEnd - 5s;) {
+      simulation.at(from, [&node] { node.host().freeze(); });
+      simulation.at(from + random_between(random, shortest, longest),
+                    [&node] { node.host().wake(); });
+      from += random_between(random, every * 9 / 10, every * 11 / 10);
+    }
+  }
+  nlohmann::json status() {
+    DirectorNode& node = *cluster.leader();
+    return nlohmann::json::parse(
+        handle_admin(node->director, node.host().now(), "GET", "/v1/admin/status").body);
+  }
+  std::vector<NodeName> ailing() {
+    std::vector<NodeName> names;
+    DirectorNode& node = *cluster.leader();
+    for (const auto& [name, entry] : node->director.leader()->roster().entries()) {
+      if (entry.ailment.record(node.host().now()).spells > 0) names.push_back(name);
+    }
+    return names;
+  }
+  // It is named within 10 s, and nobody else ever. After 20 s it is empty, and nobody is hurt.
+  void expect_left(const Node& node) {
+    simulation.run_until(kOnset + 10s);
+    EXPECT_THAT(ailing(), ElementsAre(node.name()));
+    for (Duration time = kOnset + 20s; time < kEnd - 5s; time += 2s) {
+      simulation.run_until(time);
+      if (node.running()) {
+        ASSERT_EQ(node.load(), 0) << to_seconds(time);
+      }
+    }
+    EXPECT_THAT(ailing(), ElementsAre(node.name()));
+    EXPECT_EQ(status().at("totals").at("held_up"), 0);
+    simulation.finish();
+    EXPECT_THAT(simulation.broken_invariants(), IsEmpty());
+    for (const std::size_t audience : {viewers, newcomers}) {
+      EXPECT_THAT(simulation.findings(audience).refusals, IsEmpty());
+      for (const check::Violation& violation : simulation.verdict(audience).examples) {
+        EXPECT_NE(violation.promise, check::Promise::kOrder) << check::describe(violation);
+        EXPECT_LT(violation.time, kOnset + 20s) << check::describe(violation);
+      }
+    }
+    EXPECT_THAT(simulation.broken_promises(newcomers), IsEmpty());
+  }
+
+  Simulation simulation{kSeed, {}};
+  Cluster& cluster = simulation.cluster();
+  const std::size_t viewers =
+      Returners{.groups = 60, .in_group = 2, .to = 8s, .back = kEnd}.add_to(simulation);
+  const std::size_t newcomers = Returners{.prefix = "new",
+                                          .groups = 30,
+                                          .first_lecture = 100,
+                                          .from = kOnset + 12s,
+                                          .to = kEnd - 15s,
+                                          .back = kEnd}
+                                    .add_to(simulation);
+};
+
+TEST_F(SickNodes, AnEdgeThatStuttersIsLeft) {
+  simulation.run_until(kOnset - 1s);
+  EdgeNode& edge = cluster.busiest_edge();
+  const std::uint64_t audience = edge.load();
+  stutter(edge, 300ms, 550ms, 3s);
+  simulation.run_until(kOnset + 6s);
+  EXPECT_EQ(status().at("totals").at("viewers"), 120);
+  EXPECT_GT(status().at("totals").at("held_up"), audience / 2);
+  EXPECT_LE(status().at("totals").at("held_up"), audience * 5 / 4);
+  expect_left(edge);
+}
+
+TEST_F(SickNodes, AnEdgeThatLosesItsViewersEveryEightSecondsIsNotRefilled) {
+  simulation.run_until(kOnset - 1s);
+  EdgeNode& edge = cluster.busiest_edge();
+  stutter(edge, 900ms, 901ms, 7500ms);
+  expect_left(edge);
+}
+
+TEST_F(SickNodes, AnEdgeThatKeepsCrashingIsNotRefilled) {
+  simulation.run_until(kOnset - 1s);
+  EdgeNode& edge = cluster.busiest_edge();
+  for (Duration time = kOnset; time < kEnd - 5s; time += 8s) {
+    simulation.at(time, [this, &edge] { cluster.kill(edge); });
+    simulation.at(time + 1s, [this, &edge] { cluster.repair(edge); });
+  }
+  expect_left(edge);
+}
+
+TEST_F(SickNodes, AStreamServerThatStuttersIsLeftAndNoEdgeIsBlamed) {
+  simulation.run_until(kOnset - 1s);
+  StreamNode& server = cluster.carrier_of(0);
+  stutter(server, 600ms, 700ms, 3s);
+  expect_left(server);
+  EXPECT_GT(total(cluster, &EdgeStats::late_frames), 0);
+  EXPECT_EQ(total(cluster, &EdgeStats::starved_frames), total(cluster, &EdgeStats::late_frames));
+}
+
+TEST_F(SickNodes, NoneIsTakenOutIfEveryEdgeStutters) {
+  for (EdgeNode& edge : cluster.edges) stutter(edge, 300ms, 550ms, 3s);
+  simulation.run_until(kEnd - 2s);
+  EXPECT_THAT(ailing(), IsEmpty());
+  EXPECT_THAT(status().at("troubles").dump(), ::testing::HasSubstr("most of their role share"));
+  for (const EdgeNode& edge : cluster.edges) EXPECT_FALSE(edge.draining());
+}
+
+TEST_F(SickNodes, NoneIsFoundWhenThePlayersMachineStutters) {
+  Host& players = simulation.machine_of(viewers);
+  for (Duration from = kOnset; from < kEnd - 5s; from += 3s) {
+    simulation.at(from, [&players] { players.freeze(); });
+    simulation.at(from + 500ms, [&players] { players.wake(); });
+  }
+  simulation.run_until(kEnd - 5s);
+  EXPECT_THAT(ailing(), IsEmpty());
+  EXPECT_GT(status().at("totals").at("held_up"), 60);
+}
+
+// Its turns are long because it has too much to do, which draining it would only pass on.
+TEST(BusyNodes, AreNotSick) {
+  Simulation simulation(kSeed, {.slots = 400, .gauges = true});
+  Cluster& cluster = simulation.cluster();
+  Returners{.groups = 300, .to = 5s, .back = 30s, .timeshift = 0s}.add_to(simulation);
+  simulation.run_until(10s);
+  EdgeNode& edge = cluster.busiest_edge();
+  for (Duration from = 10s; from < 25s; from += 2s) {
+    simulation.at(from, [&edge] { edge.host().machine().set_core({4e-3, 0}); });
+    simulation.at(from + 500ms, [&edge] { edge.host().machine().set_core({}); });
+  }
+  simulation.run_until(27s);
+  EXPECT_GT(edge->edge.stats().late_frames, 0);
+  DirectorNode& director = *cluster.leader();
+  EXPECT_EQ(director->director.leader()
+                ->roster()
+                .entries()
+                .at(edge.name())
+                .ailment.record(director.host().now())
+                .spells,
+            0);
+}
+
+}  // namespace
+}  // namespace convoy::testing
