@@ -2,7 +2,7 @@
 
 **State:** open, and much milder in simulation. The run that showed it was not repeated
 
-**Cost:** A node that collapses keeps about a third of its work. Its room returns within 2 minutes, or 15 if it collapses again
+**Cost:** A node that collapses keeps about a third of its work. Its room [returns within seconds](overload-outlasts-its-cause.md) once the cause has gone
 
 Found by [a run that lost a zone](../zones-on-one-machine.md) under 44,500 viewers on twelve cores. They stayed full after the zone's return, and players opened 555,000 connections.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace convoy {
 namespace {
@@ -13,6 +14,13 @@ constexpr Duration kCeilingDoubles = 5 * kMemory;
 // In its last minute it rises fourfold: just slowly enough to be found again with no harm, and so
 // far that newcomers, who may get only half of it, pass what got through.
 constexpr Duration kTest = 1min;
+// A resource that has lain partly idle for this long lets a ceiling double each second, up to what
+// the present work shows that it can carry.
+constexpr Duration kShortestProof = 2s;
+constexpr int kProofGrows = 4;
+// A light load shows far too little. So this many times a ceiling is enough to begin.
+constexpr double kShowsAnEnd = 4;
+constexpr double kLeastShown = 0.01;  // Enough work to measure by.
 // A light load is mostly the cost of waking threads, which more work would not add to, and which
 // varies with a machine's neighbours. It may be all of the first share, and is gone by the second.
 constexpr double kIdleShare = 0.25;
@@ -37,11 +45,35 @@ double Capacity::load(double work, Demand demand, double spare) const {
 }
 
 void Capacity::lower(double offered, double carried) {
+  failed_at_ = std::isfinite(ceiling_) && !raised_ ? std::max(failed_at_, offered) : offered;
   // Until a known overload has gone, it is what keeps the rest from getting through.
   if (usable_ * offered <= ceiling_) ceiling_ = std::min(ceiling_, usable_ * carried);
   confirmed_ = ceiling_lasts_ > 0s;
   // Most trouble that outlasts a hiccup is over within a minute.
   ceiling_lasts_ = confirmed_ ? kCeilingDoubles : 2 * kTest;
+  const bool misled = std::exchange(raised_, false);
+  proof_ = proof_stands_ > 0s ? std::min(proof_ * (misled ? kProofGrows : 1), kCeilingDoubles)
+                              : kShortestProof;
+  proof_stands_ = proof_ + kMemory;
+  spare_for_ = {};
+}
+
+void Capacity::raise_ceiling(Duration elapsed, const Reading& reading) {
+  proof_stands_ -= std::min(elapsed, proof_stands_);
+  spare_for_ = reading.spare ? spare_for_ + elapsed : 0s;
+  if (spare_for_ == 0s) return;
+  const double weight =
+      std::min(to_seconds(elapsed) / to_seconds(std::min(spare_for_, kRecent)), 1.0);
+  spare_work_ = std::lerp(spare_work_, reading.done, weight);
+  spare_share_ = std::lerp(spare_share_, reading.share, weight);
+  // With next to no work, the share is that of waking up, and shows nothing.
+  const double shown =
+      usable_ * std::max(spare_work_ / std::max(spare_share_, kLeastRoom), kLeastShown);
+  // The cause has gone if the resource could now carry what it failed to.
+  const bool ended = raised_ || shown >= std::min(usable_ * failed_at_, kShowsAnEnd * ceiling_);
+  if (spare_for_ < proof_ || !ended || shown <= ceiling_) return;
+  ceiling_ = std::min(ceiling_ * std::exp2(std::min(to_seconds(elapsed), 1.0)), shown);
+  raised_ = true;
 }
 
 bool Capacity::is_own(Duration elapsed, const Reading& reading) {
@@ -68,6 +100,7 @@ void Capacity::calibrate(Duration elapsed, const Reading& reading) {
   // A young node's load may be all that it has seen, so the heavier a reading the more it weighs.
   // By `done`, the readings that a batch falls into would weigh most, and make work seem cheap.
   const double weight = is_own(elapsed, reading) ? reading.booked : 0;
+  raise_ceiling(elapsed, reading);
   const double lasting =
       std::clamp(price_ * reading.done, reading.share - reading.passing, reading.share);
   work_.add(weight * reading.done, elapsed);

@@ -29,6 +29,7 @@ class Capacity {
     double most_price = std::numeric_limits<double>::infinity();
     double booked = done;  // What `done` would be if work came evenly.
     double passing = 0;    // So much of the share may have gone to work that does not last.
+    bool spare = false;    // Some of the resource was seen to lie idle, and all work was on time.
   };
 
   // `usable` is the share of the resource that can be filled with nobody noticing.
@@ -46,12 +47,14 @@ class Capacity {
 
   void calibrate(Duration elapsed, const Reading& reading);
   // Of `offered`, only `carried` gets through, whatever the gauges say. That is tested after
-  // a minute, or after a quarter of an hour if it has been found before.
+  // a minute, or after a quarter of an hour if it has been found before, or as soon as readings
+  // have shown a `spare` resource for a while.
   void lower(double offered, double carried);
 
  private:
   // False if the reading says nothing of what work costs.
   bool is_own(Duration elapsed, const Reading& reading);
+  void raise_ceiling(Duration elapsed, const Reading& reading);
 
   double usable_;
   double recent_work_ = 0;
@@ -63,6 +66,13 @@ class Capacity {
   double ceiling_ = std::numeric_limits<double>::infinity();
   Duration ceiling_lasts_{};
   bool confirmed_ = false;
+  double failed_at_ = 0;   // The most work that was offered in the last trouble.
+  double spare_work_ = 0;  // The means of the readings that have shown it spare,
+  double spare_share_ = 0;
+  Duration spare_for_{};     // and for how long they have.
+  Duration proof_{};         // How long that must be. It grows each time that it misleads.
+  Duration proof_stands_{};  // Then it is short again.
+  bool raised_ = false;      // By such readings, since it was last lowered.
   double peak_work_ = 0;
   double peak_share_ = 0;
   double price_ = 0;

@@ -127,7 +127,9 @@ void Room::calibrate(double spared_processor) {
                                  .share = usage_.processor + spared_processor * per_core,
                                  .list_price = per_core,
                                  .booked = booked.processor,
-                                 .passing = requests * kMostForARequest * per_core});
+                                 .passing = requests * kMostForARequest * per_core,
+                                 .spare = gauges_ != nullptr && !usage_.saturated &&
+                                          trouble_ == 0s && elapsed < kLasting});
   // A still slide or multicast sends fewer bytes than are booked, which makes no byte cheaper.
   link_.calibrate(elapsed, {done.bytes, usage_.bytes_per_second * per_byte, per_byte, per_byte,
                             kMostBytesForOne * per_byte, booked.bytes});

@@ -105,5 +105,40 @@ TEST(Capacity, ForgetsADoubtfulCeilingInTwoMinutesUnlessItIsFoundAgain) {
   EXPECT_LT(room_of(twice), 1.05 * 1.05 * kUsable * 0.005);
 }
 
+void run_with_time_to_spare(Capacity& capacity, Duration length, double work, double share) {
+  for (Duration time{}; time < length; time += 250ms)
+    capacity.calibrate(250ms, {.done = work, .share = share, .list_price = 1, .spare = true});
+}
+
+TEST(Capacity, ComesBackWithinSecondsOnceTheResourceLiesIdle) {
+  Capacity capacity(kUsable);
+  run(capacity, 1min, 0.2, 0.2);
+  capacity.lower(0.2, 0.1);
+  capacity.lower(0.07, 0.03);
+  run(capacity, 10s, 0.02, 0.05);
+  EXPECT_LT(room_of(capacity), 0.03);
+  run_with_time_to_spare(capacity, 7s, 0.02, 0.05);
+  EXPECT_GT(room_of(capacity), 0.3);
+}
+
+TEST(Capacity, StaysLowWhileItCouldNotCarryWhatItFailedTo) {
+  Capacity capacity(kUsable);
+  run(capacity, 3min, 0.4, 0.4);
+  capacity.lower(0.4, 0.1);
+  run_with_time_to_spare(capacity, 20s, 0.08, 0.4);
+  EXPECT_LT(room_of(capacity), 0.09);
+}
+
+TEST(Capacity, WaitsLongerEachTimeThatIdlenessHasMisledIt) {
+  Capacity capacity(kUsable);
+  for (const Duration proof : {2s, 8s, 32s}) {
+    capacity.lower(0.02, 0.01);
+    run_with_time_to_spare(capacity, proof - 1s, 0.005, 0.01);
+    EXPECT_LT(room_of(capacity), 0.01);
+    run_with_time_to_spare(capacity, 4s, 0.005, 0.01);
+    EXPECT_GT(room_of(capacity), 0.02);
+  }
+}
+
 }  // namespace
 }  // namespace convoy
