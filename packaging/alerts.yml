@@ -137,6 +137,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The number of elected directors is not one. Check etcd and the directors.
+      - alert: ConvoyEtcdMemberSilent
+        expr: max(convoy_silent_etcd_members) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: A member of etcd does not answer. `convoy status` names it.
       - alert: ConvoySlotsScarce
         expr: sum(convoy_used_slots) > 0.8 * (sum(convoy_slots) - max(convoy_slots) > 0 or sum(convoy_slots))
         for: 5m

@@ -206,3 +206,15 @@ tests:
       - expr: count(ALERTS{alertname="ConvoyViewersLoseTheRate", alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: A dead member of etcd is noticed, and its restart is not
+    interval: 1m
+    input_series:
+      - {series: convoy_silent_etcd_members, values: 0 1 0x3 1x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ConvoyEtcdMemberSilent", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="ConvoyEtcdMemberSilent", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{}', value: 1}]

@@ -20,6 +20,8 @@ using nlohmann::json;
 
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kSurveyPeriod = 2s;
+// A member that restarts, or is busy for a moment, is no trouble.
+constexpr Duration kLongestSilence = 5s;
 constexpr int kKeysOfAPage = 500;
 
 struct Stored {
@@ -131,6 +133,9 @@ void EtcdGateway::survey(std::size_t endpoint, std::function<void()> done) {
   post(endpoint, "/v3/cluster/member/list", "{}", read,
        [this, &asked, done = std::move(done)](bool answered) {
          if (!answered) asked.cluster.clear();
+         const Time now = net::EventLoop::now();
+         asked.silent_since = answered ? kNever : std::min(asked.silent_since, now);
+         asked.silent_for = answered ? 0s : now - asked.silent_since;
          const std::string fault = misconfiguration();
          if (std::exchange(logged_, fault) != fault && !fault.empty()) spdlog::error("{}", fault);
          done();
@@ -161,6 +166,14 @@ std::string EtcdGateway::misconfiguration() const {
                        endpoint.address, endpoint.members, endpoints_.size());
   }
   return {};
+}
+
+std::vector<std::string> EtcdGateway::silent_members() const {
+  std::vector<std::string> silent;
+  for (const Endpoint& endpoint : endpoints_) {
+    if (endpoint.silent_for > kLongestSilence) silent.push_back(endpoint.address);
+  }
+  return silent;
 }
 
 std::string EtcdGateway::trouble() const {

@@ -30,6 +30,7 @@ class EtcdGateway : public Etcd {
              Reply<std::string> reply) override;
   void get(const std::string& key, Reply<std::string> reply) override;
   void put(const std::string& key, const std::string& value, Reply<bool> reply) override;
+  std::vector<std::string> silent_members() const override;
 
   // Some of the keys from `first` until before `end`, with their values. Empty if none is left.
   using Page = std::map<std::string, std::string>;
@@ -40,6 +41,9 @@ class EtcdGateway : public Etcd {
     Address address;
     std::string cluster;  // Its cluster's id. Empty while that is not known.
     std::size_t members = 0;
+    Time silent_since =
+        kNever;             // When the first of the surveys failed that it has missed in a row,
+    Duration silent_for{};  // and how long after that the last one did.
   };
 
   void post(std::size_t endpoint, const char* path, std::string body,

@@ -82,8 +82,11 @@ class DirectorService final : public Service {
     out.gauge("last_backup_timestamp_seconds", last_backup_.unix_seconds(),
               "When the positions were last backed up, or 0");
     measure_zones(out, director_.outlooks(net::EventLoop::now()));
-    if (Leader* leader = director_.leader())
-      measure_sickness(out, net::EventLoop::now(), leader->roster());
+    Leader* leader = director_.leader();
+    if (leader == nullptr) return;
+    measure_sickness(out, net::EventLoop::now(), leader->roster());
+    out.gauge("silent_etcd_members", director_.silent_etcd_members().size(),
+              "Members of etcd that do not answer the elected director");
   }
 
   std::optional<net::HttpResponse> serve_public(const net::HttpRequest& request) override {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/core/time.h"
 
@@ -29,6 +30,8 @@ class Etcd {
   // An absent key reads as empty.
   virtual void get(const std::string& key, Reply<std::string> reply) = 0;
   virtual void put(const std::string& key, const std::string& value, Reply<bool> reply) = 0;
+  // The addresses of members that have not answered for some seconds, as far as calls have shown.
+  virtual std::vector<std::string> silent_members() const { return {}; }
 };
 
 }  // namespace convoy

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -104,8 +105,11 @@ json describe_cluster(const Director& director, Leader& leader, Time now) {
   }
   std::vector<std::string> troubles = leader.health().troubles(now);
   std::ranges::move(leader.monitor().shortages(), std::back_inserter(troubles));
-  if (!director.etcd_answers())
+  if (!director.etcd_answers()) {
     troubles.emplace_back("etcd does not answer, so no other director could take over.");
+  } else if (const auto silent = director.silent_etcd_members(); !silent.empty()) {
+    troubles.push_back(fmt::format("No answer from etcd at: {}.", fmt::join(silent, ", ")));
+  }
   const auto& moments = leader.monitor().moments();
   return {{"director", leader.name()},
           {"etcd_answers", director.etcd_answers()},

@@ -17,6 +17,7 @@ constexpr Duration kTickInterval = 100ms;
 Director::Director(Network& network, Etcd& etcd, const MemberConfig& config,
                    std::vector<ZoneName> etcd_zones)
     : network_(network),
+      etcd_(etcd),
       name_(config.self.name),
       reserve_nodes_(config.reserve_nodes),
       etcd_zones_(std::move(etcd_zones)),

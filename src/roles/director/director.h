@@ -27,6 +27,8 @@ class Director : public Actor, public LinkHandler {
   const Member& member() const { return member_; }
   void announce_leaving() { member_.drain_self(); }
   bool etcd_answers() const { return election_.etcd_answers(); }
+  // Only a director that stands for election calls etcd, and so knows.
+  std::vector<std::string> silent_etcd_members() const { return etcd_.silent_members(); }
   // Empty unless it leads.
   std::vector<ZoneOutlook> outlooks(Time now) const;
   // Whether the next director would learn the node's latest order: from etcd, or while that is
@@ -44,6 +46,7 @@ class Director : public Actor, public LinkHandler {
   void tick(Time now);
 
   Network& network_;
+  const Etcd& etcd_;
   NodeName name_;
   double reserve_nodes_;
   std::vector<ZoneName> etcd_zones_;

@@ -77,8 +77,18 @@ class RealEtcd : public testing::Test {
        "--initial-cluster=default=" + peer_url},
       folder.path() / "etcd.log"};
   net::EventLoop loop;
-  EtcdGateway gateway{loop, {address(ports.take_pair()), address(port)}, kSecret};
+  Address dead = address(ports.take_pair());
+  EtcdGateway gateway{loop, {dead, address(port)}, kSecret};
 };
+
+TEST_F(RealEtcd, NamesAMemberThatStaysSilent) {
+  const Time deadline = net::EventLoop::now() + 60s;
+  while (gateway.silent_members() != std::vector{dead}) {
+    ASSERT_LT(net::EventLoop::now(), deadline);
+    answer<std::string>([&](auto reply) { gateway.get("k", reply); });
+    std::this_thread::sleep_for(100ms);
+  }
+}
 
 TEST_F(RealEtcd, StoresAnyBytes) {
   const std::string value("\0\xff\"\n", 4);

@@ -243,5 +243,12 @@ TEST_F(ClusterHealth, ADirectorThatReturnsGivesNoFigureAsCompleteBeforeItsEdgesR
   expect_the_truth();
 }
 
+TEST_F(ClusterHealth, ASilentMemberOfEtcdIsTrouble) {
+  plane.etcd.silent_members = {"etcd-2:2379"};
+  EXPECT_THAT(after(1s, "troubles"), ElementsAre("No answer from etcd at: etcd-2:2379."));
+  plane.etcd.stop();
+  EXPECT_THAT(after(5s, "troubles"), ElementsAre(HasSubstr("etcd does not answer")));
+}
+
 }  // namespace
 }  // namespace convoy::testing

@@ -36,6 +36,7 @@ class SimulatedEtcd {
                Reply<std::string> reply) override;
     void get(const std::string& key, Reply<std::string> reply) override;
     void put(const std::string& key, const std::string& value, Reply<bool> reply) override;
+    std::vector<std::string> silent_members() const override { return etcd_.silent_members; }
 
    private:
     template <typename Value>
@@ -55,6 +56,8 @@ class SimulatedEtcd {
   void start() { start(data_); }
   void revoke_leases();
   const Data& data() const { return data_; }
+
+  std::vector<std::string> silent_members;  // Too few to matter.
 
  private:
   void expire_leases();
