@@ -13,6 +13,6 @@
 A first attempt did that for any server that was overdue, which cut interruptions from 152 to 61. It was left out as a test of a rush then had rewinds, which were [another bug's](../going-on-unsaved.md#a-link-that-stays-full).
 Busy machines are often overdue for a moment, so this one needs a longer silence. Those figures were not measured again.
 
-**Left.** A lecture from a bucket stays with the servers that cache it, as a cold cache can refuse a start at once.
+**Left.** A lecture from a bucket stays with the servers that cache it, as a cold cache can refuse a start at once. It leaves one that stalls often enough to be [sick](../sick-nodes.md), which was run only with synthetic lectures.
 
 **Tests.** `Stalls.AServerThatKeepsStallingGetsNoNewStreamsUntilThatEnds` and `Rate.AServerThatHasJustStalledGetsNoNewStreams` fail without the fix. `Stalls.AServerThatHasJustStalledStillTakesWhatNoOtherHasRoomFor` guards against it.

@@ -1,0 +1,34 @@
+# Finding a sick node, and leaving it
+
+Convoy outlasted clean deaths, and [did nothing about a node that stalled again and again](bugs/sick-nodes-keep-their-load.md). The aim was to name one within 10 s, to blame no healthy one,
+and to have under 5% of its audience hurt after 20 s. [The manual](../docs/sick-nodes.md) has the rules and the figures.
+
+## What to go by
+
+Only the last of these was built.
+
+| Evidence | For | Against |
+|---|---|---|
+| Players' reports of late frames | It is what viewers get, and covers the network | They come every 3 s, and blame an edge for its stream server or for a campus |
+| Gaps between beats at the director | No new message | Beats are 500 ms apart, so a stall of 400 ms shows one time in four. It times the way to the director, which no viewer uses |
+| Each node's own lateness | It is charged where it arose, and exact to 20 ms on a loaded edge | It misses a network that holds packets |
+
+Players' reports give the share of viewers who are held up, and decide nothing. So a healthy cluster runs as it did: no new timer, message or random draw.
+
+An edge and a stream server time their own turns, as only they know whether their work made a turn long. That would be an overload, and draining the node would pass it on.
+An empty node sleeps, and would seem cured. So one that is out looks at the clock every 25 ms, and stays out while it stalls. In the runs no sick node was given anybody again.
+
+## The numbers
+
+The third of three stalls that are 3 s apart, give or take 30%, ends within 8.4 s, and is reported within a second. Two failures 8 s apart must count too, and single faults 12 s apart, as the audit makes them, should not.
+A half-life of 20 s, weights of 1 and 1.5, and a mark of 2.55 meet all three.
+
+Nodes report up to a second apart. If "most are sick" counted only those over the mark, the first to report a shared stall would be taken out. So it counts those over 1, and a shared cause begins no spell.
+
+## What was reused
+
+- A sick node drains by the map's usual mark, and is a last resort like one that an operator has drained. It stays ready, so that a restart's check does not wait for its rest.
+- Probation is a smaller capacity in the map, which hashing and placement already follow.
+- Spells are in the members' record in etcd. No director is elected without etcd, so the next one can always read them.
+
+One thing could not be. A drain offers only streams that have been steady for 5 s, and each stall unsettles them all. A sick edge's streams do not wait.
