@@ -25,6 +25,9 @@ A half-life of 20 s, weights of 1 and 1.5, and a mark of 2.55 meet all three.
 
 Nodes report up to a second apart. If "most are sick" counted only those over the mark, the first to report a shared stall would be taken out. So it counts those over 1, and a shared cause begins no spell.
 
+At first only stalls made a peer suspect. In one run of three, after other programs had taken both edges' cores for 10 s, one edge stayed nearly empty for the rest of the run, as if it had been taken out.
+Its log was not kept. A node that is short of processor time now counts as suspect too, as it is no place to move to.
+
 ## What was reused
 
 - A sick node drains by the map's usual mark, and is a last resort like one that an operator has drained. It stays ready, so that a restart's check does not wait for its rest.

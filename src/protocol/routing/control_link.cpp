@@ -223,6 +223,7 @@ Report encode(const LoadReport& report) {
     resource.set_room(static_cast<float>(room));
     resource.set_each(static_cast<float>(each));
   }
+  message.set_strained(report.load.strained);
   message.set_slow_disk(report.load.slow_disk);
   message.set_held_up(report.load.held_up);
   message.set_streams(report.streams);
@@ -262,6 +263,7 @@ std::optional<LoadReport> decode(const Report& message) {
                     .arrivals = {message.arriving_streams(), message.arriving_viewers()}};
   if (!std::isfinite(message.booked())) return std::nullopt;
   report.load.booked = message.booked();
+  report.load.strained = message.strained();
   report.load.slow_disk = message.slow_disk();
   report.load.held_up = message.held_up();
   Resources& resources = report.load.resources;

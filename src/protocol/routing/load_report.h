@@ -97,8 +97,9 @@ struct NodeLoad {
   std::uint32_t room = 0;  // How many of those it has measured that it could carry. 0 if unknown.
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
   Resources resources;
-  double booked = 0;  // The share of its room that is taken or promised.
-  Stall last_stall;   // A Member tells the director of each one once.
+  double booked = 0;      // The share of its room that is taken or promised.
+  Stall last_stall;       // A Member tells the director of each one once.
+  bool strained = false;  // As its Room has it.
   bool slow_disk = false;
   // An edge's viewers whose frames were later than the rate's margin, in its last window.
   std::uint32_t held_up = 0;

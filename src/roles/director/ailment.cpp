@@ -47,6 +47,8 @@ double Ailment::score(Time now) const {
   return score_ > 0 ? score_ * std::exp2(-to_seconds(now - scored_) / to_seconds(kHalfLife)) : 0;
 }
 
+bool Ailment::suspect(Time now) const { return score(now) > 1 || strained_ > now - kHalfLife / 2; }
+
 bool Ailment::judge(Time now, bool shared) {
   if (!std::exchange(unjudged_, false)) return false;
   const Phase before = phase(now);

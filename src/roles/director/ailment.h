@@ -25,6 +25,8 @@ class Ailment {
   void note_crash(Time now);
   // Once a second, for as long as that lasts.
   void note_slow_disk(Time now);
+  // It is short of processor time. That is an overload, and adds nothing to its score.
+  void note_strain(Time now) { strained_ = now; }
   // Only a node that has lately served somebody falls sick.
   void note_load(Time now) { loaded_ = now; }
 
@@ -36,8 +38,8 @@ class Ailment {
   Phase phase(Time now) const;
   Cause cause() const { return cause_; }
   double score(Time now) const;
-  // It has had more than one short stall lately.
-  bool suspect(Time now) const { return score(now) > 1; }
+  // It has lately had more than one short stall, or been strained. It is no place to move to.
+  bool suspect(Time now) const;
   // It would be sick, if its peers were well.
   bool shares_trouble(Time now) const { return now < shared_until_; }
 
@@ -56,6 +58,7 @@ class Ailment {
   Cause cause_ = Cause::kStalls;
   std::uint32_t spells_ = 0;
   Time loaded_ = Time::min();
+  Time strained_ = Time::min();
   Time sick_until_ = Time::min();
   Time probation_until_ = Time::min();
   Time shared_until_ = Time::min();

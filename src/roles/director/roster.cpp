@@ -212,6 +212,7 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   entry.shards_reached = load.shards_reached;
   entry.last_report = now;
   if (load.used > 0 || entry.info.role == NodeRole::kStore) entry.ailment.note_load(now);
+  if (load.strained) entry.ailment.note_strain(now);
   if (load.slow_disk) entry.ailment.note_slow_disk(now);
 }
 

@@ -328,6 +328,7 @@ void Admission::describe(EdgeStats& stats) const {
   // Whatever is booked, a resource that is in trouble is full.
   stats.processor_load = std::max<double>(load.processor, room_.guard() == Shortage::kProcessor);
   stats.link_load = std::max<double>(load.link, room_.guard() == Shortage::kLink);
+  stats.strained = room_.strained();
   stats.booked = load.share();
   stats.newcomer_level = directory_.newcomer_level();
   stats.steering_share = steering_share_;

@@ -43,6 +43,7 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
           .resources = now.resources,
           .booked = now.booked,
           .last_stall = now.last_stall,
+          .strained = now.strained,
           .held_up = static_cast<std::uint32_t>(now.held_up)};
 }
 

@@ -24,8 +24,9 @@ struct EdgeStats {
   // Now.
   std::uint64_t viewers = 0;
   std::uint64_t fed_viewers = 0;  // On a stream, or waiting for one to pass.
-  std::uint64_t held_up = 0;      // As NodeLoad has these two.
+  std::uint64_t held_up = 0;      // As NodeLoad has these three.
   Stall last_stall;
+  bool strained = false;
   std::uint64_t streams = 0;
   std::uint64_t streams_from_other_zones = 0;
   std::uint64_t stream_servers = 0;  // Those that answer.

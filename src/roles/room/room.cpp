@@ -90,6 +90,7 @@ bool Room::look(Time now, const Carried& carried) {
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
+  if (guard() == Shortage::kProcessor) strained_until_ = now + promise::kRecovery;
   if (troubled) calm_from_ = now + promise::kRecovery;
   // A delay is no trouble, but what gets through is measured from its start, in case it grows.
   const bool calm = trouble_ == 0s && !links_.delayed();

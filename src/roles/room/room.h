@@ -47,6 +47,8 @@ class Room {
   bool troubled() const;
   // Its own work has just filled the processor, which would explain a long turn.
   bool busy() const;
+  // It has been short of processor time in the last few seconds, by whoever's doing.
+  bool strained() const { return totals_ && totals_->time < strained_until_; }
   // Why newcomers are kept out whatever the load, or kNone.
   Shortage guard() const;
   // The trouble is the link's, and has not just ended.
@@ -115,6 +117,7 @@ class Room {
   Duration time_for_backlog_{};
   Shortage short_of_ = Shortage::kNone;
   Time queue_matters_until_ = Time::min();
+  Time strained_until_ = Time::min();
   Time calm_from_ = Time::min();
   Time patient_until_ = Time::min();
   Time congested_until_ = Time::min();

@@ -337,7 +337,8 @@ NodeLoad StreamServer::report() const {
           .tightest = tightest(),
           .booked = static_cast<double>(stats_.used_millislots + promised_millislots()) /
                     static_cast<double>(room_millislots()),
-          .last_stall = last_stall_};
+          .last_stall = last_stall_,
+          .strained = room_.strained()};
 }
 
 bool StreamServer::has_room(const EdgeLink& edge, std::uint64_t millislots,

@@ -48,6 +48,7 @@ void ControlPlane::start(const NodeName& name, const Address& address) {
     now.shards_reached = node.shards_reached;
     now.room = node.room;
     now.last_stall = node.last_stall;
+    now.strained = node.strained;
     now.slow_disk = node.slow_disk;
     return now;
   };

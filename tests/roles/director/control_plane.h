@@ -42,6 +42,7 @@ class ControlPlane {
     Indicators indicators;
     std::uint64_t shards_reached = ~std::uint64_t{0};
     Stall last_stall;
+    bool strained = false;
     bool slow_disk = false;
     Condition condition;
     std::vector<StreamSample> streams;  // Their positions are phases.

@@ -150,6 +150,13 @@ TEST_F(Sickness, NoneIsTakenOutIfMostStall) {
   EXPECT_THAT(troubles(), IsEmpty());
 }
 
+TEST_F(Sickness, NoneIsTakenOutIfMostAreShortOfProcessorTime) {
+  for (const char* name : {"e0", "e1", "e2"}) plane.node(name).strained = true;
+  stall({"e0"}, 4);
+  EXPECT_THAT(draining(), IsEmpty());
+  EXPECT_EQ(state("e0"), "up");
+}
+
 TEST_F(Sickness, AnEdgeStaysIfTheOthersHaveNoRoomForItsViewers) {
   for (const char* name : {"e1", "e2", "e3", "e4"}) plane.node(name).used = 2650;
   stall({"e0"}, 4);
