@@ -78,9 +78,7 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
   const busiest = status?.lectures[0];
   return [
     judge("Order", breaks.length, breaks.join(", ") || "no viewer interrupted"),
-    starved
-      ? judge("Rate", 1, starved)
-      : judge("Rate", lateFaults, lateness.join(", ")),
+    starved ? judge("Rate", 1, starved) : judge("Rate", lateFaults, lateness.join(", ")),
     outage
       ? judge("Start", 1, outage)
       : judge(
