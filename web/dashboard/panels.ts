@@ -11,7 +11,11 @@ const ROLES = [
   ["director", "Directors"],
 ] as const;
 
-export function showHistory(history: Moment[], now: Moment): void {
+/** Until every edge has reported, the last figures stay, dimmed. */
+export function showHistory(moments: Moment[], now: Moment): void {
+  find(".figures").classList.toggle("stale", now.complete === false);
+  if (now.complete === false) return;
+  const history = moments.filter(({ complete }) => complete !== false);
   find("#viewers").textContent = count(now.viewers);
   find("#receiving").textContent = count(now.receiving);
   find("#streams").textContent = count(now.streams);
@@ -92,7 +96,10 @@ export function showLectures(lectures: BusyLecture[], choose: (chosen: BusyLectu
 
 function tile(node: ClusterNode): HTMLElement {
   const loaded = node.capacity > 0 && !["down", "silent"].includes(node.state);
-  const state = (node.state !== "drained" && node.obstacle) || node.state;
+  const state =
+    node.state === "sick"
+      ? `sick (${node.sickness})`
+      : (node.state !== "drained" && node.obstacle) || node.state;
   const facts = [
     loaded && node.state === "up" ? "" : state,
     loaded ? `${count(node.used)}/${count(node.capacity)}` : "",
@@ -110,7 +117,7 @@ export function showNodes(nodes: ClusterNode[]): void {
   const sections = ROLES.flatMap(([role, title]) => {
     const members = nodes.filter((node) => node.role === role);
     members.sort((a, b) => byName.compare(a.name, b.name));
-    const up = members.filter(({ state }) => state === "up" || state === "full").length;
+    const up = members.filter(({ state }) => ["up", "full", "probation"].includes(state)).length;
     const heading = `${title}: ${up} of ${members.length} up`;
     return [element("h3", "", heading), element("div", "tiles", ...members.map(tile))];
   });

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -30,6 +31,7 @@ bool consume(std::string_view& text, std::string_view prefix) {
 }
 
 json describe_node(const Health& health, Time now, const Roster::Entry& entry) {
+  const bool sick = entry.ailment.phase(now) == Ailment::Phase::kSick;
   return {{"name", entry.info.name},
           {"role", role_name(entry.info.role)},
           {"zone", entry.info.zone},
@@ -39,6 +41,8 @@ json describe_node(const Health& health, Time now, const Roster::Entry& entry) {
           {"obstacle", health.obstacle_of(now, entry)},
           {"drain_ordered", entry.drain_ordered},
           {"stranded", entry.stranded},
+          {"sickness", sick ? name_of(entry.ailment.cause()) : ""},
+          {"taken_out", entry.taken_out},
           {"used", entry.used},
           {"capacity", entry.capacity()},
           {"limited_by", wire::name_of(entry.tightest)}};
@@ -49,7 +53,9 @@ json describe_moment(const Monitor::Moment& moment) {
               {"viewers", moment.viewers},
               {"receiving", moment.receiving},
               {"streams", moment.streams},
-              {"unheard_edges", moment.unheard_edges}};
+              {"unheard_edges", moment.unheard_edges},
+              {"held_up", moment.held_up},
+              {"complete", moment.complete}};
   for (const IndicatorField& field : kIndicatorFields) {
     object[field.name] = moment.indicators.*field.member;
   }
@@ -99,8 +105,11 @@ json describe_cluster(const Director& director, Leader& leader, Time now) {
   }
   std::vector<std::string> troubles = leader.health().troubles(now);
   std::ranges::move(leader.monitor().shortages(), std::back_inserter(troubles));
-  if (!director.etcd_answers())
+  if (!director.etcd_answers()) {
     troubles.emplace_back("etcd does not answer, so no other director could take over.");
+  } else if (const auto silent = director.silent_etcd_members(); !silent.empty()) {
+    troubles.push_back(fmt::format("No answer from etcd at: {}.", fmt::join(silent, ", ")));
+  }
   const auto& moments = leader.monitor().moments();
   return {{"director", leader.name()},
           {"etcd_answers", director.etcd_answers()},
@@ -146,6 +155,7 @@ AdminResponse serve_drain(const Director& director, Leader& leader, Time now,
   if (method == "PUT" || method == "DELETE") {
     if (const auto problem = roster.order_drain(now, name, method == "PUT", leader.clock(now)))
       return fail(409, *problem);
+    if (method == "DELETE") leader.pardon(now, name);
   } else if (method != "GET") {
     return fail(405, "use GET, PUT or DELETE");
   }

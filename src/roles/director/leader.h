@@ -35,6 +35,8 @@ class Leader : public LinkHandler {
   Monitor& monitor() { return monitor_; }
   const Health& health() const { return health_; }
   EditionRelay& editions() { return editions_; }
+  // For an operator who has mended a sick node.
+  void pardon(Time now, const NodeName& name);
   // Whether that node's library goes by the editions with this receipt.
   bool has_learned(const Roster::Entry& node, std::uint64_t receipt) const;
 
@@ -57,12 +59,12 @@ class Leader : public LinkHandler {
     bool gets_map() const { return role == NodeRole::kEdge || role == NodeRole::kDirector; }
   };
 
-  // Those that can be added up without counting a failed edge's viewers twice.
-  std::vector<const LoadReport*> current_reports(Time now) const;
+  Monitor::Census take_census(Time now) const;
   bool take(Time now, LinkId link, Peer& peer, const control::ToDirector& message);
   bool take_hello(Time now, LinkId link, Peer& peer, const control::Hello& hello);
   bool take_report(Time now, const Peer& peer, const control::Report& message);
   void take_over(Time now);
+  void review_ailments(Time now);
   void answer(Time now, LinkId link, Peer& peer);
   const Bytes& encoded_map();
   void publish(const MapDelta& delta);

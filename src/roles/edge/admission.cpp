@@ -242,6 +242,7 @@ bool Admission::look(Time now) {
   // Full batches halve the packets, which may end the trouble before anybody has to go.
   if (room_.guard() != Shortage::kNone || pressed()) steering_share_ = 0;
   table_.set_steering_share(steering_share_);
+  table_.set_busy(room_.busy());
   table_.sources().set_congested(room_.congested(now));
   return must_shed;
 }
@@ -327,6 +328,7 @@ void Admission::describe(EdgeStats& stats) const {
   // Whatever is booked, a resource that is in trouble is full.
   stats.processor_load = std::max<double>(load.processor, room_.guard() == Shortage::kProcessor);
   stats.link_load = std::max<double>(load.link, room_.guard() == Shortage::kLink);
+  stats.strained = room_.strained();
   stats.booked = load.share();
   stats.newcomer_level = directory_.newcomer_level();
   stats.steering_share = steering_share_;

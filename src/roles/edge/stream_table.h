@@ -6,6 +6,7 @@
 #include "merging/planner/merge_group.h"
 #include "roles/edge/deadlines.h"
 #include "roles/edge/edge_rules.h"
+#include "roles/edge/own_delays.h"
 #include "roles/edge/shared_stream.h"
 #include "roles/edge/source_pool.h"
 
@@ -71,6 +72,8 @@ class StreamTable : SourcePool::Listener {
   void brake(Time now, Viewer& viewer, const wire::Late& late);
   // The share of lone viewers that may go in small messages. The rest steer only in full batches.
   void set_steering_share(double share) { steering_share_ = share; }
+  // While the edge is busy, a long turn is no stall.
+  void set_busy(bool busy) { busy_ = busy; }
 
   LinkDebt& debt() const { return sender_.pacer().debt(); }
   SourcePool& sources() { return sources_; }
@@ -94,6 +97,8 @@ class StreamTable : SourcePool::Listener {
   void on_source_lost(Time now, StreamId id) override;
   Duration watched_since(StreamId id) override;
 
+  void note_delay(Time now);
+  void count_held_up(Time now);
   void release_due(Time now);
   // Fills `due_` with the next few streams that are due. False if there is none.
   bool gather_due(Time now);
@@ -134,6 +139,10 @@ class StreamTable : SourcePool::Listener {
   std::vector<MergeOrder> orders_;
   StreamId next_id_;
   Time postponed_until_;
+  Time poll_due_ = kNever;
+  OwnDelays own_delays_;
+  Time next_count_;
+  bool busy_ = false;
   double steering_share_ = 1;
 };
 

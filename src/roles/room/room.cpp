@@ -64,6 +64,10 @@ double Room::link_rate() const {
 
 bool Room::troubled() const { return trouble_ >= kBrief; }
 
+bool Room::busy() const {
+  return usage_.saturated && usage_.processor + usage_.greeting > kBusyProcessor;
+}
+
 Shortage Room::guard() const { return troubled() ? short_of_ : Shortage::kNone; }
 
 bool Room::look(Time now, const Carried& carried) {
@@ -86,6 +90,7 @@ bool Room::look(Time now, const Carried& carried) {
   // A stall of this process is one look, however long it was.
   const Duration step = std::min(elapsed, kReadEvery);
   trouble_ = std::clamp(trouble_ + (troubled ? step : -step), Duration{}, kLasting);
+  if (guard() == Shortage::kProcessor) strained_until_ = now + promise::kRecovery;
   if (troubled) calm_from_ = now + promise::kRecovery;
   // A delay is no trouble, but what gets through is measured from its start, in case it grows.
   const bool calm = trouble_ == 0s && !links_.delayed();
@@ -123,7 +128,9 @@ void Room::calibrate(double spared_processor) {
                                  .share = usage_.processor + spared_processor * per_core,
                                  .list_price = per_core,
                                  .booked = booked.processor,
-                                 .passing = requests * kMostForARequest * per_core});
+                                 .passing = requests * kMostForARequest * per_core,
+                                 .spare = gauges_ != nullptr && !usage_.saturated &&
+                                          trouble_ == 0s && elapsed < kLasting});
   // A still slide or multicast sends fewer bytes than are booked, which makes no byte cheaper.
   link_.calibrate(elapsed, {done.bytes, usage_.bytes_per_second * per_byte, per_byte, per_byte,
                             kMostBytesForOne * per_byte, booked.bytes});
