@@ -18,7 +18,7 @@ from pathlib import Path
 from threading import Event
 
 import copies
-from bare import LECTURE, Viewer, require, require_saved
+from bare import LECTURE, Viewer, read_places, require, require_saved
 from cluster import Cluster, Shape, address_of
 from record import FRAME_RATE
 
@@ -28,6 +28,9 @@ SECONDS = 75
 ERASED, RETURNED = "erased", "returned"
 FIRST_ISSUER, OTHER_ISSUER = "https://first.example.edu", "https://other.example.edu"
 UNDER_OTHER_ISSUER = {("student-1", 7): 42}
+OLD_RELEASE = "Convoy 0.5.0 or 0.6.0"
+SEVERAL = "four", "crowded", "went-on", "finished"  # These have more than a position.
+LAST_FRAME = 3600 * FRAME_RATE - 1
 CAPTIONS = "WEBVTT\n\n00:00:01.000 --> 00:00:02.000\nBuenos días\n"
 
 
@@ -46,6 +49,21 @@ def save(cluster: Cluster, positions: Positions) -> None:
 
     with ThreadPoolExecutor(8) as threads:
         list(threads.map(one, positions))
+
+
+def visit(cluster: Cluster, student: str, browser: int, frame: int, continues: bool = False) -> None:
+    with closing(connect(cluster, student, LECTURE)) as viewer:
+        start = viewer.play(feed=False, **({} if continues else {"frame": 0}))["frame"]
+        fields = {"client": browser, "claim": True} | ({"from": start} if continues else {})
+        answer = {"type": "ticket", "epoch": 0}
+        while answer["type"] == "ticket":
+            viewer.send("save", sequence=1, position=frame, epoch=answer["epoch"], **fields)
+            answer = viewer.expect("saved", "unsaved", "ticket")
+        require(answer["type"] == "saved", f"the save of {frame} got {answer}")
+
+
+def places_of_several(cluster: Cluster) -> dict[str, list[int]]:
+    return {student: read_places(cluster, student, "edge-1") for student in SEVERAL}
 
 
 def require_all(cluster: Cluster, positions: Positions) -> None:
@@ -101,6 +119,10 @@ def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
     save(cluster, dict(list(positions.items())[::2]) | {(RETURNED, 7): 6, (ERASED, 0): 8})
     positions[RETURNED, 7] = 6
     require_all(cluster, positions | {("only-opened", 7): 0})
+    for student in SEVERAL:
+        for browser in (1, 2, 3):
+            visit(cluster, student, browser, 1000 * (5 - browser))
+    visit(cluster, "finished", 3, LAST_FRAME, continues=True)
     operate(cluster, "backup", cluster.folder / "earlier.backup")
     for node in stores:
         restart(cluster, node)
@@ -109,6 +131,13 @@ def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
     later = {key: position // 2 for key, position in list(positions.items())[::4]}
     save(cluster, later)
     positions |= later
+    visit(cluster, "four", 4, 10)
+    for reload in range(5):
+        visit(cluster, "crowded", 2, 20 + reload)
+    for frame in (5000, 6000):
+        visit(cluster, "went-on", 4, frame, continues=True)
+    places = places_of_several(cluster)
+    positions |= {(student, LECTURE): places[student][0] for student in SEVERAL}
     operate(cluster, "backup", cluster.folder / "positions.backup")
     cluster.kill(*cluster.up("store"))
     cluster.reap(*stores)
@@ -119,6 +148,8 @@ def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
             shutil.copy(cluster.folder / name, sample)
         rows = (f"{lecture} {frame} {student}\n" for (student, lecture), frame in positions.items())
         (sample / "positions.txt").write_text("".join(rows))
+        (sample / "places.json").write_text(json.dumps(places) + "\n")
+        shutil.copy(cluster.folder / "erasures.ledger", sample)
     cluster.start(*stores)
     cluster.await_ready(*stores)
     return positions
@@ -192,25 +223,60 @@ def watch(cluster: Cluster, players: Path) -> "subprocess.Popen[bytes]":
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
 
 
-def upgrade_stores(cluster: Cluster) -> None:
-    """All at once, and killed at one moment after another of their first start."""
-    stores = cluster.roles["store"]
-    cluster.kill(*stores)
+def is_refused(cluster: Cluster, program: Path, *words: str) -> str:
+    """What it printed, if it failed."""
+    command: list[str | Path] = [program, "positions", "--config", cluster.config, *words]
+    done = subprocess.run(command, check=False, capture_output=True, text=True)
+    return done.stdout + done.stderr if done.returncode else ""
+
+
+def swap_program(cluster: Cluster, node: str, program: Path) -> None:
+    cluster.processes[node].terminate()
+    cluster.reap(node)
+    cluster.program = program
+    cluster.start(node)
+    while not cluster.stats(node):
+        require(cluster.processes[node].poll() is None, f"{node} does not start")
+        time.sleep(0.05)
+
+
+def upgrade_stores(cluster: Cluster, new: Path) -> None:
+    """One at a time, with one step back. They are killed at one moment after another of the raise."""
+    stores, old = cluster.roles["store"], cluster.program
+    swap_program(cluster, stores[0], new)
+    require(OLD_RELEASE in is_refused(cluster, new, "raise-format"), "it was raised too early")
+    swap_program(cluster, stores[0], old)
+    cluster.await_ready(stores[0])
+    for node in stores:
+        swap_program(cluster, node, new)
+    raising: list[str | Path] = [new, "positions", "--config", cluster.config, "raise-format"]
     for moment in range(1, 12):
+        with subprocess.Popen(raising, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as run:
+            time.sleep(moment / 100)
+            cluster.kill(*stores)
+            run.kill()
         cluster.reap(*stores)
         cluster.start(*stores)
-        time.sleep(moment / 100)
-        cluster.kill(*stores)
-    cluster.reap(*stores)
-    cluster.start(*stores)
+        while not all(map(cluster.stats, stores)):
+            time.sleep(0.01)
+    operate(cluster, "raise-format")
     cluster.await_ready(*stores)
 
 
 def require_refusal(cluster: Cluster, old: Path) -> None:
-    command: list[str | Path] = [old, "positions", "--config", cluster.config, "status"]
-    require(subprocess.run(command, check=False).returncode == 2, "an old command was served")
-    log = (cluster.folder / "store-1.log").read_text()
-    require("refused, as it runs Convoy 0.4.0" in log, "the log does not name the old release")
+    require(bool(is_refused(cluster, old, "status")), "an old command was served")
+    log = cluster.folder / "store-1.log"
+    require(f"refused, as it runs {OLD_RELEASE}" in log.read_text(), "no log names the old release")
+    new = cluster.program
+    cluster.kill("store-1")
+    cluster.reap("store-1")
+    cluster.program = old
+    cluster.start("store-1")
+    require(cluster.processes["store-1"].wait(30) != 0, "the old program opened a raised disk")
+    require('has the format "convoy-positions-4"' in log.read_text(), "it does not say why")
+    cluster.program = new
+    cluster.start("store-1")
+    cluster.await_ready("store-1")
 
 
 def upgrade(cluster: Cluster, new: Path, players: Path) -> Positions:
@@ -220,9 +286,8 @@ def upgrade(cluster: Cluster, new: Path, players: Path) -> Positions:
         savers = {name: threads.submit(keep_saving, cluster, name, stop) for name in names}
         try:
             time.sleep(10)
-            cluster.program = new
-            upgrade_stores(cluster)
-            for role in ("director", "edge", "stream"):
+            upgrade_stores(cluster, new)
+            for role in ("edge", "director", "stream"):
                 for node in cluster.roles[role]:
                     restart(cluster, node)
                     print(f"{time.monotonic() - began:5.1f} s: {node} is upgraded")
@@ -252,7 +317,9 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     cluster.await_ready(*cluster.nodes)
     entry = catalogue_entry(cluster)
     before = fill(cluster, options.sample, issuers)
+    places = places_of_several(cluster)
     positions = before | upgrade(cluster, options.new.resolve(), options.old)
+    require(places_of_several(cluster) == places, "places have changed, or their order")
     require_all(cluster, positions)
     require_frames(cluster, lecture)
     cluster.operate("lectures", "extras")

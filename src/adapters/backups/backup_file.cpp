@@ -19,8 +19,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMagic = "convoy-positions-backup ";
-constexpr std::string_view kVersion = "3\n";  // 1 and 2 differ only in their values.
-constexpr std::uint64_t kFirstSeed = 3;       // It was 0 in those.
+constexpr std::string_view kVersion = "4\n";  // Earlier ones differ only in their values.
+constexpr std::uint64_t kFirstSeed = 4;       // The version, from 3 on. It was 0 before.
 constexpr std::size_t kMaxBlockBytes = 16 << 20;
 
 struct BlockHeader {
@@ -114,9 +114,9 @@ void BackupFileReader::read_header() {
     if (take(1)[0] != expected) refuse("is not a backup of positions");
   }
   const std::string version = take(kVersion.size());
-  if (version != kVersion && version != "1\n" && version != "2\n")
+  if (version[0] < '1' || version[0] > kVersion[0] || version[1] != '\n')
     refuse("has a format that this version cannot read");
-  checksum_ = version == kVersion ? kFirstSeed : 0;
+  checksum_ = version[0] < '3' ? 0 : version[0] - '0';
 }
 
 std::optional<std::string> BackupFileReader::next() {

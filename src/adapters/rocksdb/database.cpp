@@ -29,7 +29,8 @@ class WarningsLogger final : public rocksdb::Logger {
 }  // namespace
 
 bool is_known_format(std::string_view format) {
-  return format == kFormat || format == "convoy-positions-1" || format == "convoy-positions-2";
+  return format == kFormat || format == "convoy-positions-1" || format == "convoy-positions-2" ||
+         format == "convoy-positions-3";
 }
 
 rocksdb::Status unknown_format(std::string_view format) {

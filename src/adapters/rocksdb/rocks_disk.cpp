@@ -43,6 +43,8 @@ bool knows_erasure(rocksdb::DB& database) {
   return cursor->Valid() && cursor->key().starts_with(kErasurePrefix);
 }
 
+rocksdb::Status awaiting_format() { return rocksdb::Status::Aborted("its format is not raised"); }
+
 bool is_of_positions(const KeyRange& range) { return range.to <= slot_boundary(kSlots); }
 
 }  // namespace
@@ -130,14 +132,13 @@ rocksdb::Status RocksDisk::open_examined() {
 rocksdb::Status RocksDisk::take_up_database() {
   rocksdb::Status status = inspect();
   if (status.ok()) status = receipt_.begin(seal_);
-  return status.ok() ? take_over_old_contents() : status;
+  return status.ok() ? seal_old_contents() : status;
 }
 
 rocksdb::Status RocksDisk::inspect() {
-  std::string format;
   std::string identity;
   for (const auto& [key, value] :
-       {std::pair{kFormatKey, &format}, {kIdentityKey, &identity}, {kStateKey, &state_at_open_}}) {
+       {std::pair{kFormatKey, &format_}, {kIdentityKey, &identity}, {kStateKey, &state_at_open_}}) {
     value->clear();
     rocksdb::Status status = database_->Get({}, key, value);
     if (!status.ok() && !status.IsNotFound()) return status;
@@ -145,10 +146,11 @@ rocksdb::Status RocksDisk::inspect() {
   const std::unique_ptr<rocksdb::Iterator> cursor(database_->NewIterator({}));
   cursor->SeekToFirst();
   if (!cursor->status().ok()) return cursor->status();
-  if (cursor->Valid() && !is_known_format(format)) {
-    return format.empty() ? rocksdb::Status::Corruption("it names no format")
-                          : unknown_format(format);
+  if (cursor->Valid() && !is_known_format(format_)) {
+    return format_.empty() ? rocksdb::Status::Corruption("it names no format")
+                           : unknown_format(format_);
   }
+  awaits_format_ = !format_.empty() && format_ != kFormat;
   identity_ = trailing_number(identity);
   forgetting_.clear_erasures();
   for (cursor->Seek(kErasurePrefix); cursor->Valid() && cursor->key().starts_with(kErasurePrefix);
@@ -170,29 +172,39 @@ rocksdb::Status RocksDisk::inspect() {
   return cursor->status().ok() ? purger_.load(*database_, log_.head().offset) : cursor->status();
 }
 
-// An earlier format needs only this one write, so a kill leaves it either done or not begun. Its
-// values are upgraded as they are read. Its log is dropped, and peers that lag compare instead.
-//
 // Missing writes show as a seal that they should have deleted. A salvaged database has none, nor
 // has one of format 1. So it gets one, in a table of its own that those writes cannot take along.
-rocksdb::Status RocksDisk::take_over_old_contents() {
-  std::string format;
-  rocksdb::Status status = database_->Get({}, kFormatKey, &format);
-  if (!status.ok()) return status.IsNotFound() ? rocksdb::Status::OK() : status;
-  if (seal_ != 0 && format == kFormat) return status;
+rocksdb::Status RocksDisk::seal_old_contents() {
+  if (format_.empty() || seal_ != 0) return {};
   rocksdb::WriteBatch batch;
-  if (format != kFormat) {
-    spdlog::info("store: upgrading {} from {} to {}", folder_.string(), format, kFormat);
-    batch.Put(kFormatKey, kFormat);
-    log_.trim(batch, log_.head().offset);
-  }
-  status = write(batch);
+  const rocksdb::Status status = write(batch);
   return status.ok() ? database_->Flush({}) : status;
+}
+
+// An earlier format needs only this one write, so a kill leaves it either done or not begun. Its
+// values are upgraded as they are read. Its log is dropped, and peers that lag compare instead.
+// The write is flushed, so that no damage to RocksDB's log can leave new values under the old name.
+void RocksDisk::raise_format(Saved done) {
+  write_in_turn(
+      [this](rocksdb::WriteBatch& /*batch*/) {
+        if (!awaits_format_) return rocksdb::Status();
+        spdlog::info("store: raising {} from {} to {}", folder_.string(), format_, kFormat);
+        format_ = kFormat;
+        rocksdb::WriteBatch raise;
+        raise.Put(kFormatKey, format_);
+        log_.trim(raise, log_.head().offset);
+        rocksdb::Status status = write(raise);
+        if (status.ok()) status = database_->Flush({});
+        awaits_format_ = !status.ok();
+        return status;
+      },
+      std::move(done));
 }
 
 rocksdb::Status RocksDisk::write(rocksdb::WriteBatch& batch, std::string changes) {
   const Mark head = log_.append(batch, std::move(changes));
-  if (seal_ == 0) batch.Put(kFormatKey, kFormat);
+  if (format_.empty()) format_ = kFormat;
+  if (seal_ == 0) batch.Put(kFormatKey, format_);
   batch.Delete(numbered_key(kSealPrefix, seal_));
   batch.Put(numbered_key(kSealPrefix, ++seal_), ChangeLog::encode(head));
   batch.Put(kHasReceiptKey, "");
@@ -286,6 +298,7 @@ rocksdb::Status RocksDisk::read_values(std::vector<Entry>& sorted) {
 }
 
 rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
+  if (awaits_format_) return awaiting_format();
   // Each entry's value gives way to its answer.
   std::vector<std::vector<Entry>> entries(merges.size());
   std::vector<Entry*> items;
@@ -431,7 +444,8 @@ rocksdb::Status RocksDisk::flush_if_due(rocksdb::WriteBatch& batch) {
   const Time now = net::EventLoop::now();
   if (now < last_flush_ + flush_period_) return {};
   last_flush_ = now;
-  batch.Put(kFormatKey, kFormat);  // So that the next flush has something to write.
+  if (format_.empty()) format_ = kFormat;
+  batch.Put(kFormatKey, format_);  // So that the next flush has something to write.
   rocksdb::FlushOptions options;
   options.wait = false;
   options.allow_write_stall = true;
@@ -450,12 +464,13 @@ void RocksDisk::sweep(Slot slot, Saved done) {
 }
 
 rocksdb::Status RocksDisk::add_sweep(rocksdb::WriteBatch& batch, Slot slot, bool erased) {
+  if (awaits_format_) return awaiting_format();
   const std::optional<Page> page =
-      read_page({slot_boundary(slot), slot_boundary(slot + 1)}, SIZE_MAX);
+      read_page({slot_boundary(slot), slot_boundary(slot + 1)}, SIZE_MAX, /*obsolete=*/true);
   if (!page) return rocksdb::Status::IOError("a slot cannot be read");
   for (const auto& [key, value] : unpack_trusted(page->entries)) {
     const Value left = forgetting_.kept(key, value);
-    if (left == value) continue;
+    if (left == value && value != kAbsent) continue;
     left == kAbsent ? batch.Delete(key) : batch.Put(key, bytes_of(left));
     recent_.set(key, left);
   }
@@ -499,7 +514,8 @@ std::nullopt_t RocksDisk::fail(const rocksdb::Status& status) {
   return std::nullopt;
 }
 
-std::optional<Page> RocksDisk::read_page(const KeyRange& range, std::size_t max_bytes) {
+std::optional<Page> RocksDisk::read_page(const KeyRange& range, std::size_t max_bytes,
+                                         bool obsolete) {
   const std::shared_lock lock(database_mutex_);
   if (!database_) return std::nullopt;
   const rocksdb::Slice limit(range.to);
@@ -512,7 +528,7 @@ std::optional<Page> RocksDisk::read_page(const KeyRange& range, std::size_t max_
     const std::string_view key = cursor->key().ToStringView();
     const std::optional<Value> value = upgraded_value(key, cursor->value().ToStringView());
     if (!value) return fail(rocksdb::Status::Corruption("a malformed value"));
-    if (*value != kAbsent) append_entry(page.entries, key, *value);
+    if (*value != kAbsent || obsolete) append_entry(page.entries, key, *value);
   }
   if (!cursor->status().ok()) return fail(cursor->status());
   page.end = cursor->Valid() ? cursor->key().ToString() : range.to;

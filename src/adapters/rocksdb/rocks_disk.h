@@ -37,6 +37,8 @@ class RocksDisk final : public Disk {
   std::string state_at_start() const override { return state_at_start_; }
   void reopen(Saved done) override;
   std::uint64_t identity() const override { return identity_; }
+  bool awaits_format() const override { return awaits_format_; }
+  void raise_format(Saved done) override;
   void merge(std::string entries, Merged done) override;
   void merge_at_leisure(std::string entries, Merged done) override;
   void scan(KeyRange range, std::size_t max_bytes, Scanned done) override;
@@ -66,7 +68,7 @@ class RocksDisk final : public Disk {
   rocksdb::Status open_examined();
   rocksdb::Status take_up_database();
   rocksdb::Status inspect();
-  rocksdb::Status take_over_old_contents();
+  rocksdb::Status seal_old_contents();
   rocksdb::Status write(rocksdb::WriteBatch& batch, std::string changes = {});
   // Writes what `fill` adds, if anything, after all that has been asked for so far.
   void write_in_turn(std::function<rocksdb::Status(rocksdb::WriteBatch&)> fill, Saved done);
@@ -78,7 +80,9 @@ class RocksDisk final : public Disk {
   rocksdb::Status flush_if_due(rocksdb::WriteBatch& batch);
   rocksdb::Status add_sweep(rocksdb::WriteBatch& batch, Slot slot, bool erased);
   rocksdb::Status write_backup();
-  std::optional<Page> read_page(const KeyRange& range, std::size_t max_bytes);
+  // The `obsolete` entries of earlier formats have absent values.
+  std::optional<Page> read_page(const KeyRange& range, std::size_t max_bytes,
+                                bool obsolete = false);
   // Logs the error, and notes damage. For any thread.
   std::nullopt_t fail(const rocksdb::Status& status);
   // Runs `work` on the committing thread, and says whether it succeeded.
@@ -90,6 +94,7 @@ class RocksDisk final : public Disk {
   Duration flush_period_;
   std::string state_at_start_;
   std::atomic<std::uint64_t> identity_ = 0;
+  std::atomic<bool> awaits_format_ = false;
   std::atomic<bool> damaged_ = false;
   std::atomic<bool> doubted_ = false;  // The device has failed a call, perhaps only once.
 
@@ -101,6 +106,7 @@ class RocksDisk final : public Disk {
   // For the committing thread.
   bool failing_ = false;
   std::string state_at_open_;
+  std::string format_;  // Empty until the first write.
   std::uint64_t seal_ = 0;
   Receipt receipt_{folder_};
   int rereads_left_ = 0;  // Before an unreadable sector counts as bad. A start cannot wait.

@@ -17,6 +17,7 @@
 #include "app/commands/tell_edges.h"
 #include "roles/store/backup.h"
 #include "roles/store/first_issuer.h"
+#include "roles/store/format_gate.h"
 #include "roles/store/restore.h"
 #include "roles/store/sign_in_records.h"
 #include "roles/store/student_data.h"
@@ -232,6 +233,7 @@ Command::Action define(CLI::App& app) {
     std::string file;
     std::optional<std::size_t> keep;
     LedgerOptions ledger;
+    bool ignore_silent = false;
   };
   auto options = std::make_shared<Options>();
   const auto student = CLI::Validator(
@@ -275,6 +277,11 @@ Command::Action define(CLI::App& app) {
   erase->add_flag("--new-ledger", options->ledger.lost, "Begin another, as the store's is lost");
   put_back->add_flag("--without-ledger", options->ledger.lost,
                      "Go on although students who were erased after the backup may come back");
+  auto* raise = app.add_subcommand(
+      "raise-format",
+      "Let the store serve again once every replica has been upgraded. It is final");
+  raise->add_flag("--ignore-silent", options->ignore_silent,
+                  "Go on although a replica is down. It follows when it returns");
 
   return [=, read_config = add_config_option(app)] {
     const Config config = read_config();
@@ -291,6 +298,7 @@ Command::Action define(CLI::App& app) {
         : *erase    ? erase_data(console, config, options->issuer, student, options->ledger)
         : *backup   ? back_up(config, options->file, options->keep, options->ledger)
         : *put_back ? restore(console, config, options->file, options->issuer, options->ledger)
+        : *raise    ? console.run(raise_format(console.session(), options->ignore_silent))
                     : reshape(console);
     if (!message.empty()) std::cout << message << '\n';
     if (options->ledger.trouble.empty()) return 0;

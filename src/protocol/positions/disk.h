@@ -49,6 +49,10 @@ class Disk {
   virtual void reopen(Saved done) = 0;
   // Changes with each salvage. What was known of the contents before that no longer holds.
   virtual std::uint64_t identity() const = 0;
+  // An earlier release wrote it, and can still open it. Merges and sweeps fail until it is raised.
+  virtual bool awaits_format() const = 0;
+  // In one atomic write, which also forgets all changes.
+  virtual void raise_format(Saved done) = 0;
   // Gives each key its value `merged` with its entry's, and reports what each then holds. So an
   // absent value reads. Values pass through Forgetting, and an erasure deletes what it covers in
   // the same atomic step.

@@ -11,7 +11,7 @@
 namespace convoy::store {
 
 // In every request and reply. Nodes and commands of different versions refuse each other.
-inline constexpr std::uint32_t kStoreVersion = 1;
+inline constexpr std::uint32_t kStoreVersion = 2;
 std::string name_of_version(std::uint32_t version);
 
 namespace pb {
@@ -40,7 +40,8 @@ class Caller final : public LinkHandler, public Actor {
   // What is known of the node at one address.
   struct Sighting {
     LinkId link = 0;
-    bool tried = false;  // It has answered, or a link to it has failed.
+    bool tried = false;                     // It has answered, or a link to it has failed.
+    std::uint32_t version = kStoreVersion;  // As it last answered.
     // The store that it named in its last answer, or kNoStore if its disk was new.
     std::optional<std::uint64_t> store;
     // When a probe last found it serving, with no relay between, and which store.
@@ -102,8 +103,7 @@ class Caller final : public LinkHandler, public Actor {
     Time heard{};  // Or when the wait began.
     Time next_dial{};
     Time next_share{};
-    int probes = 0;                         // Under way.
-    std::uint32_t version = kStoreVersion;  // As it last answered.
+    int probes = 0;  // Under way.
     std::map<LinkId, Scout> scouts;
     Time next_scout{};
     Address relay;                   // Where `link` goes, or empty if that is the replica.

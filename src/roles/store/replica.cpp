@@ -21,8 +21,9 @@ constexpr Slot kSlotsPerPiece = kSlots / 8;
 }  // namespace
 
 const char* name_of(Phase phase) {
-  constexpr std::array kNames{"seeking the layout", "spare", "catching up", "serving",
-                              "disk failed"};
+  constexpr std::array kNames{"seeking the layout", "spare",
+                              "catching up",        "serving",
+                              "disk failed",        "awaiting raise-format"};
   return kNames.at(static_cast<std::size_t>(phase));
 }
 
@@ -59,7 +60,8 @@ ReplicaStats Replica::stats() const {
 Phase Replica::phase() const {
   if (disk_failed_) return Phase::kDiskFailed;
   if (!layout().known()) return Phase::kSeekingLayout;
-  if (!seat_) return layout().seat_of(settings_.self) ? Phase::kCatchingUp : Phase::kSpare;
+  if (!seat_ && !layout().seat_of(settings_.self)) return Phase::kSpare;
+  if (!seat_) return disk_.awaits_format() ? Phase::kAwaitingFormat : Phase::kCatchingUp;
   return caught_up_ ? Phase::kServing : Phase::kCatchingUp;
 }
 
@@ -114,6 +116,7 @@ void Replica::leave_seat() {
 
 void Replica::take_seat(Time now) {
   invariant(!disk_failed_, "a replica takes a seat only with a working disk");
+  if (disk_.awaits_format()) return;
   if (keeper_.notice_salvage()) ++stats_.salvages;
   const std::optional<Seat> seat = layout().seat_of(settings_.self);
   // A learner lacks the last writes that were made without it, so to vote it catches up anew.
@@ -337,6 +340,7 @@ void Replica::keep_in_touch(Time now) {
     if (seeking_.await_ready()) seeking_ = seek_layout(now);
     return;
   }
+  if (disk_.awaits_format() && awaiting_format_.await_ready()) awaiting_format_ = await_format(now);
   if (caught_up_) own_changes_ = {.older = std::move(own_changes_.newer)};
   rounds_of_chores_ = chores_ > 0 ? rounds_of_chores_ + 1 : 0;
   if (rounds_of_chores_ == kRoundsOfAHungDisk) spdlog::error("store: the disk does not answer");

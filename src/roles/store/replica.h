@@ -111,6 +111,11 @@ class Replica final : public LinkHandler, public Actor {
   void join_store(Time now);
   Task<> empty_once_succeeded(Time now);
 
+  // A disk of an earlier format: replica_format.cpp.
+  bool has_raised_format() const;
+  void raise_format();
+  Task<> await_format(Time now);
+
   // An orderly stop: replica_stopping.cpp.
   Task<> bequeath(Time now, Seat own);
   void inherit(Time now, const Ticket& ticket, const pb::Bequest& bequest);
@@ -149,6 +154,9 @@ class Replica final : public LinkHandler, public Actor {
   int rounds_of_chores_ = 0;  // How many contact periods they have taken so far.
   int rounds_undecided_ = 0;
   Task<> voting_;
+  Task<> awaiting_format_;
+  bool raising_format_ = false;
+  Time next_format_complaint_{};
   bool stopping_ = false;  // It never votes again.
   Task<> bequeathing_;
   Slot next_sweep_ = 0;

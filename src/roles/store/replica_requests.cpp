@@ -52,12 +52,14 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
     case pb::Request::kVouch:
       if (can_honour(ticket) && request.vouch() == incarnation_) keeper_.vouch_for(member_);
       return report_status(ticket);
+    case pb::Request::kRaiseFormat:
+      if (layout().known() && ticket.store == layout().store) raise_format();
+      return report_status(ticket);
     case pb::Request::BODY_NOT_SET:
       return report_status(ticket);
   }
 }
 
-// 0.4.0 can read no refusal, and would dial again at once if its link were closed.
 void Replica::refuse_version(Time now, LinkId link, std::uint32_t version) {
   const std::string host = network_.peer_host(link);
   if (Time& next = next_refusal_logged_[host]; now >= next) {
@@ -65,7 +67,6 @@ void Replica::refuse_version(Time now, LinkId link, std::uint32_t version) {
     spdlog::error("store: an edge, replica or command at {} is refused, as it runs {}", host,
                   name_of_version(version));
   }
-  if (version == 0) return;
   pb::Reply reply;
   reply.set_version(kStoreVersion);
   network_.send(link, Encoding::kBinary, make_bytes(reply.SerializeAsString()));
@@ -218,6 +219,8 @@ void Replica::report_status(const Ticket& ticket) {
   status.set_phase(static_cast<pb::Phase>(reported_phase()));
   status.set_clock(settings_.clock());
   status.set_zone(settings_.zone);
+  status.set_awaits_format(disk_.awaits_format());
+  status.set_raised_format(has_raised_format());
   if (keeper_.is_new() && !offers_.heard_of_any()) {
     status.set_configured_shards(settings_.first_layout.store);
   }

@@ -11,6 +11,7 @@ enum class Phase : std::uint8_t {
   kCatchingUp,
   kServing,
   kDiskFailed,
+  kAwaitingFormat,  // See format_gate.h.
 };
 
 const char* name_of(Phase phase);

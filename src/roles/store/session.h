@@ -27,6 +27,7 @@ class Session final : public PositionStore, public Actor {
   // Makes the command's end the outcome.
   Task<> run(Command command);
 
+  const std::vector<Address>& seeds() const { return seeds_; }
   const Layout& layout() const { return layout_; }
   // For a layout that is agreed. Each replica is sent it when it is next called.
   void adopt(const Layout& layout);

@@ -56,6 +56,9 @@ std::string advise(const Shard& shard, const Roll& roll, bool whole) {
 Json describe_status(const Layout& layout, const Caller::Replies& replies) {
   Json report{{"layout", layout.number}, {"moving", layout.moving}, {"available", layout.known()},
               {"shards", Json::array()}, {"health", Json::array()}, {"others", Json::object()}};
+  report["awaits_format"] = std::ranges::any_of(replies, [](const auto& reply) {
+    return reply.second.status().phase() == pb::AWAITING_FORMAT;
+  });
   for (const Shard& shard : layout.shards) {
     Json& states = report["shards"].emplace_back();
     for (const Member& member : shard) {
@@ -93,6 +96,9 @@ std::string format_status(const Json& status) {
   number = 0;
   for (const Json& health : status["health"]) {
     text += fmt::format("Shard {} {}\n", ++number, health["advice"].get<std::string>());
+  }
+  if (status["awaits_format"]) {
+    text += "Once every replica runs this release, run `convoy positions raise-format`.\n";
   }
   if (status["moving"]) {
     text += "Keys are moving to the last shard. If add-shard is not running, run it again.\n";

@@ -164,6 +164,11 @@ void LocalCluster::start_together(const std::vector<std::string>& names) {
     while (!probe_.is_ready(name) && !probe_.awaits_operator(name)) {
       check_running();
       if (std::chrono::steady_clock::now() > deadline) fail(name, "did not become ready");
+      // All these nodes are one program. The command fails until each replica answers.
+      if (probe_.awaits_format(name)) {
+        Process({program_, "positions", "--config", config_file(), "raise-format"}, log_of(name))
+            .wait();
+      }
       std::this_thread::sleep_for(25ms);
     }
   }

@@ -8,6 +8,7 @@
 #include "app/commands/etcd_client.h"
 #include "base/core/editions.h"
 #include "protocol/routing/condition.h"
+#include "roles/store/replica_stats.h"
 
 namespace convoy::local {
 namespace {
@@ -72,6 +73,15 @@ bool NodeProbe::awaits_operator(const std::string& name) const {
        .timeout = 1s});
   return result.response && (result.response->body.starts_with(kDrainingObstacle) ||
                              result.response->body.starts_with(kForeignLibraryObstacle));
+}
+
+bool NodeProbe::awaits_format(const std::string& name) const {
+  if (!config_.nodes.contains(name) || config_.nodes.at(name).role != "store") return false;
+  const net::HttpResult result = net::fetch_blocking(
+      {.url = fmt::format("http://{}/readyz", admin_address(config_.nodes.at(name))),
+       .timeout = 1s});
+  return result.response &&
+         result.response->body.starts_with(store::name_of(store::Phase::kAwaitingFormat));
 }
 
 std::optional<json> NodeProbe::stats(const std::string& name) const {

@@ -21,6 +21,8 @@ class NodeProbe {
   bool is_ready(const std::string& name) const;
   // It is drained, or its library is not the cluster's.
   bool awaits_operator(const std::string& name) const;
+  // It is a replica whose disk an earlier release wrote.
+  bool awaits_format(const std::string& name) const;
   // Absent if the node does not answer. Its `load` is viewers, streams or requests by role, and for
   // directors and etcd 1 for the leader.
   std::optional<nlohmann::json> stats(const std::string& name) const;

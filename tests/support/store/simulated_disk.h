@@ -16,6 +16,7 @@ class SimulatedDisk final : public store::Disk {
     decltype(entries) set_aside;
     std::string state;
     std::uint64_t identity = 0;
+    bool awaits_format = false;
     // Each change, by the offset at which it starts, with the branch on which it starts.
     std::map<std::uint64_t, std::pair<std::uint64_t, std::string>> log;
     store::Mark head;
@@ -41,6 +42,14 @@ class SimulatedDisk final : public store::Disk {
   std::string state_at_start() const override { return contents.state; }
   void reopen(Saved done) override;
   std::uint64_t identity() const override { return contents.identity; }
+  bool awaits_format() const override { return contents.awaits_format; }
+  void raise_format(Saved done) override {
+    enqueue([this, done = std::move(done)] {
+      const bool saved = works(!full);
+      contents.awaits_format = contents.awaits_format && !saved;
+      return [done, saved](Time now) { done(now, saved); };
+    });
+  }
   void merge(std::string entries, Merged done) override;
   void scan(store::KeyRange range, std::size_t max_bytes, Scanned done) override;
   // Its damage is all among the positions, where a scan finds it.

@@ -1,0 +1,107 @@
+#include "roles/store/format_gate.h"
+
+#include <gmock/gmock.h>
+
+#include "roles/store/operated_store.h"
+#include "roles/store/store.pb.h"
+
+namespace convoy::store {
+namespace {
+
+using ::testing::HasSubstr;
+
+// Five replicas that have restarted on disks of an earlier format.
+class FormatGate : public ::testing::Test {
+ protected:
+  FormatGate() {
+    store.play(1000);
+    store.world.run_for(3s);
+    for (auto& [name, node] : store.nodes) node.stop();
+    for (auto& [name, node] : store.nodes) {
+      node.disk().contents.awaits_format = true;
+      node.start();
+    }
+    store.world.run_for(5s);
+  }
+
+  std::size_t waiting() {
+    return std::ranges::count_if(
+        store.nodes, [](auto& each) { return each.second.disk().contents.awaits_format; });
+  }
+  void expect_whole() {
+    ASSERT_TRUE(store.run_until_ready(store.seeds()));
+    store.restart_client();
+    EXPECT_EQ(store.place(), 1000);
+  }
+
+  testing::OperatedStore store{{testing::StoreCluster::shard(0, 5)}};
+};
+
+TEST_F(FormatGate, NothingIsServedOrChangedUntilTheOperatorRaisesIt) {
+  const auto before = store.node("a0").disk().contents.entries;
+  EXPECT_FALSE(store.write(testing::key(1), testing::record(1)).quorum);
+  EXPECT_EQ(store.node("a0").stats().phase, Phase::kAwaitingFormat);
+  EXPECT_EQ(store.node("a0").disk().contents.entries, before);
+  store.run<raise_format>(false);
+  EXPECT_EQ(waiting(), 0);
+  expect_whole();
+  store.run<raise_format>(false);
+}
+
+TEST_F(FormatGate, ANewDiskRaisesNoOther) {
+  store.node("a0").stop();
+  store.node("a0").disk().contents = {};
+  store.node("a0").start();
+  store.world.run_for(10s);
+  EXPECT_EQ(waiting(), 4);
+  store.run<raise_format>(false);
+  expect_whole();
+}
+
+TEST_F(FormatGate, AReplicaThatIsDownStopsItUnlessItIsLeftOutAndThenFollowsUnaided) {
+  store.node("e0").stop();
+  EXPECT_THAT(store.attempt<raise_format>(false).message, HasSubstr("e0 does not answer"));
+  EXPECT_EQ(waiting(), 5);
+  store.run<raise_format>(true);
+  EXPECT_EQ(waiting(), 1);
+  store.node("e0").start();
+  expect_whole();
+}
+
+TEST_F(FormatGate, AReplicaOfAnEarlierReleaseStopsItAndIsNamed) {
+  struct Earlier final : LinkHandler {
+    explicit Earlier(Network& own) : network(own) {}
+    void on_message(Time, LinkId link, Encoding encoding, std::string_view) override {
+      pb::Reply reply;
+      reply.set_version(1);
+      network.send(link, encoding, make_bytes(reply.SerializeAsString()));
+    }
+    void on_close(Time, LinkId) override {}
+    Network& network;
+  } earlier(store.node("e0").host());
+  store.node("e0").stop();
+  store.node("e0").host().listen_for_nodes(earlier);
+  for (const bool ignore_silent : {false, true}) {
+    EXPECT_THAT(store.attempt<raise_format>(ignore_silent).message,
+                HasSubstr("e0 runs Convoy 0.5.0 or 0.6.0"));
+  }
+  EXPECT_EQ(waiting(), 5);
+  store.node("e0").host().kill();
+}
+
+TEST_F(FormatGate, ALossOfPowerAtAnyMomentLeavesItEitherNotBegunOrFinishingUnaided) {
+  for (Duration moment = 0us; waiting() == 5; moment += 200us) {
+    ASSERT_LT(moment, 1s);
+    {
+      const testing::Operator<raise_format> job(store.world.host("operator"), store.seeds(), false);
+      store.world.run_for(moment);
+    }
+    for (auto& [name, node] : store.nodes) node.stop();
+    for (auto& [name, node] : store.nodes) node.start();
+    store.world.run_for(100ms);
+  }
+  expect_whole();
+}
+
+}  // namespace
+}  // namespace convoy::store
