@@ -115,7 +115,7 @@ operations() {
   under_load 60 timed add-shard "$convoy" positions add-shard "$(address 3)" "$(address 4)" "$(address 5)"
   kill_node 0
   under_load 30 timed replace "$convoy" positions replace "$(address 0)" "$(address 6)"
-  under_load 60 timed restore "$convoy" positions restore "$folder/backup"
+  under_load 60 timed restore "$convoy" positions restore "$folder/backup" --without-ledger
   kill_node 1
 }
 
@@ -138,7 +138,7 @@ disaster() {
   for node in 0 1 2 3 4; do kill_node $node && rm -r "$folder/data-$node"; done
   for node in 0 1 2 3 4; do start_node $node; done
   await_whole
-  timed restore "$convoy" positions restore "$folder/backup"
+  timed restore "$convoy" positions restore "$folder/backup" --without-ledger
 }
 
 fill_disk_and_free_it() {

@@ -298,6 +298,26 @@ TEST_F(StoreCommands, NotesUnderAnEarlierSecretVouchForNoLedger) {
   EXPECT_EQ(restore().exit_code, 0) << "the store has a note again";
 }
 
+TEST_F(StoreCommands, WithNoNoteOfTheLedgerARestoreShowsItsDateAndAwaitsTheOperatorsWord) {
+  const std::string backup = folder_.path() / "backup";
+  operate({"positions", "backup", backup});
+  for (const std::string& name : cluster_.probe().names("store")) destroy(name);
+  cluster_.start_all();
+  const auto forgotten = net::fetch_blocking(
+      {.method = "POST",
+       .url = "http://" + cluster_.config().cluster.etcd[0] + "/v3/kv/deleterange",
+       .body = R"({"key": "L2NvbnZveS92MS9sZWRnZXIv", "range_end": "L2NvbnZveS92MS9sZWRnZXIw"})",
+       .timeout = 60s});  // All of /convoy/v1/ledger/, in base 64.
+  ASSERT_THAT(forgotten.response.value().body, ::testing::HasSubstr("deleted"));
+
+  const auto refused = convoy({"positions", "--config", cluster_.config_file(), "restore", backup});
+  EXPECT_EQ(refused.exit_code, 2);
+  EXPECT_THAT(refused.errors, ::testing::ContainsRegex("has no note .* is dated 20[0-9-]+ at"));
+  EXPECT_THAT(operate({"positions", "get", "student1", "7"}), ::testing::HasSubstr("no saved"));
+  operate({"positions", "restore", backup, "--without-ledger"});
+  EXPECT_EQ(resume(positions_), positions_);
+}
+
 TEST_F(StoreCommands, WithoutEtcdNoCommandVouchesForTheLedger) {
   const std::string backup = folder_.path() / "backup";
   operate({"positions", "backup", backup});

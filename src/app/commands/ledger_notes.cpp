@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <iostream>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -121,26 +120,31 @@ Marks marks_in_store(const Config& config) {
   return marks_of(found.sign_outs, found.erasures);
 }
 
-Notes notes_for_restore(const Config& config) try {
-  return Notes(config);
-} catch (const std::exception& error) {
+[[noreturn]] void refuse_unchecked(const Ledger& ledger, std::string_view why) {
   throw std::runtime_error(fmt::format(
-      "the ledger cannot be told from an older copy, as {}. Start etcd, or check the ledger's date "
-      "and pass --without-ledger, which still heeds it",
-      error.what()));
+      "the ledger cannot be told from an older copy, as {}. {}. If nobody was erased or signed out "
+      "since, pass --without-ledger, which still heeds it",
+      why, ledger.describe_last_line()));
 }
 
-std::vector<Notes::OfStore> noted_since(const Config& config, std::uint64_t store) {
-  Notes notes = notes_for_restore(config);
-  if (const auto own = notes.find(store); own != notes.stores.end()) {
-    notes.stores.erase(notes.stores.begin(), own);
-  } else if (notes.has_unreadable) {
-    throw std::runtime_error(
-        "the ledger cannot be told from an older copy, as etcd's notes are under another cluster "
-        "secret. Check the ledger's date and pass --without-ledger, which still heeds it");
-  } else {
-    std::cerr << "check the ledger's date, as etcd has no note of this backup's store\n";
+Notes notes_for_restore(const Config& config, const Ledger& ledger) {
+  if (config.cluster.etcd.empty()) refuse_unchecked(ledger, "the config names no etcd");
+  try {
+    return Notes(config);
+  } catch (const std::exception& error) {
+    refuse_unchecked(ledger, error.what());
   }
+}
+
+std::vector<Notes::OfStore> noted_since(const Config& config, const Ledger& ledger,
+                                        std::uint64_t store) {
+  Notes notes = notes_for_restore(config, ledger);
+  const auto own = notes.find(store);
+  if (own == notes.stores.end()) {
+    refuse_unchecked(ledger, notes.has_unreadable ? "etcd's notes are under another cluster secret"
+                                                  : "etcd has no note of this backup's store");
+  }
+  notes.stores.erase(notes.stores.begin(), own);
   return std::move(notes.stores);
 }
 
@@ -164,9 +168,8 @@ bool note_ledger(const Config& config, const std::filesystem::path& path, std::u
 }
 
 void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up) {
-  if (config.cluster.etcd.empty()) return;
   const Marks held = marks_of(ledger);
-  for (const auto& [store, marks] : noted_since(config, backed_up)) {
+  for (const auto& [store, marks] : noted_since(config, ledger, backed_up)) {
     Marks lacking = lacking_in(held, marks);
     // It may have begun a ledger of its own.
     if (!lacking.empty() && store != backed_up && store == find_layout(config).store)

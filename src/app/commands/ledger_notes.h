@@ -16,7 +16,7 @@ namespace convoy::store {
 bool note_ledger(const Config& config, const std::filesystem::path& path, std::uint64_t store,
                  bool replaces_lost = false);
 // Throws if it lacks a line that was noted in that store or a later one, unless the present store
-// is another, and has that erasure or sign-out itself.
+// is another, and has that erasure or sign-out itself. It also throws if that store has no note.
 void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up);
 
 }  // namespace convoy::store

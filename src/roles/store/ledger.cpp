@@ -20,6 +20,10 @@ std::string with_checksum(std::string_view line) {
 
 std::string_view without_checksum(std::string_view line) { return line.substr(0, line.rfind(' ')); }
 
+std::string date_of(WallTime time) {
+  return fmt::format("{:%F at %R} UTC", fmt::gmtime(static_cast<std::time_t>(time / 1'000'000)));
+}
+
 bool are_alike(const Naming& one, const Naming& other) {
   return !one || !other || one->id == other->id;
 }
@@ -70,6 +74,7 @@ bool Ledger::take(std::string_view line) {
   std::uint64_t id = 0;
   words >> kind >> time >> std::hex >> id;
   ++lines_;
+  time_of_last_line_ = time;
   if (kind == "store") {
     first_lines_.try_emplace(id, lines_);
     stores_[id].insert(time);
@@ -141,9 +146,12 @@ std::string Ledger::describe() const {
   const Erasures all = erasures_under({});
   if (all.empty()) return fmt::format("the ledger {} has no erasure", name_);
   const WallTime last = std::ranges::max_element(all, {}, &Erasures::value_type::second)->second;
-  return fmt::format("the ledger {} has {} erased student{}, the last on {:%F at %R} UTC", name_,
-                     all.size(), all.size() == 1 ? "" : "s",
-                     fmt::gmtime(static_cast<std::time_t>(last / 1'000'000)));
+  return fmt::format("the ledger {} has {} erased student{}, the last on {}", name_, all.size(),
+                     all.size() == 1 ? "" : "s", date_of(last));
+}
+
+std::string Ledger::describe_last_line() const {
+  return fmt::format("The last line of {} is dated {}", name_, date_of(time_of_last_line_));
 }
 
 void Ledger::add(const Erasures& erasures, const Naming& naming, std::uint64_t made_now_in) {

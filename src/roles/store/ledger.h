@@ -63,6 +63,8 @@ class Ledger {
   Erasures erasures_under(const Naming& naming, const Filter& counts = nullptr) const;
   // How many it has, and the last one's date.
   std::string describe() const;
+  // Its date, for an operator who must judge whether this is the latest copy.
+  std::string describe_last_line() const;
 
   // Each of these throws what `append` does.
   void add(const Erasures& erasures, const Naming& naming, std::uint64_t made_now_in = 0);
@@ -85,6 +87,7 @@ class Ledger {
   std::map<Naming, std::multimap<StudentId, Line>> erasures_;
   Fact sign_outs_;
   std::size_t lines_ = 0;
+  WallTime time_of_last_line_ = 0;
 };
 
 // Reads the whole store, and shows it to `take`. Then it gives the ledger the store's erasures and

@@ -22,6 +22,9 @@ namespace {
 namespace fs = std::filesystem;
 using ::testing::HasSubstr;
 
+// Nothing here can vouch for the ledger, so the operator must.
+constexpr const char* kNoEtcd = "--without-ledger";
+
 class StoreProcesses : public ::testing::Test {
  protected:
   void SetUp() override {
@@ -138,7 +141,7 @@ TEST_F(StoreProcesses, AnErasureOutlastsAnOldDiskAndARestore) {
   EXPECT_THAT(positions({"erase", student}), HasSubstr("exit 0: erased 5 positions"));
   cluster.start("store-1");
   kill("store-2");
-  EXPECT_THAT(positions({"restore", file}), HasSubstr("exit 0"));
+  EXPECT_THAT(positions({"restore", file, kNoEtcd}), HasSubstr("exit 0"));
   EXPECT_THAT(positions({"export", student}), HasSubstr("\"positions\": []"));
   EXPECT_THAT(positions({"erase", ""}), HasSubstr("1 to 256 bytes"));
 }
@@ -212,6 +215,8 @@ TEST_F(StoreProcesses, AnErasureOutlivesTheStoreInALedgerThatNeedsNoSetUp) {
   fs::remove(ledger);
   EXPECT_THAT(positions({"restore", file}), HasSubstr("exit 2: convoy: this could bring back"));
   EXPECT_THAT(positions({"restore", file, "--ledger", folder.path() / "elsewhere"}),
+              ::testing::ContainsRegex("exit 2: .* names no etcd. The last line .* is dated 20"));
+  EXPECT_THAT(positions({"restore", file, "--ledger", folder.path() / "elsewhere", kNoEtcd}),
               ::testing::AllOf(HasSubstr("restored 4990 positions"),
                                HasSubstr("2 erased students, the last on 20")));
 }
@@ -221,7 +226,7 @@ TEST_F(StoreProcesses, ASignOutAfterTheBackupOutlivesTheStore) {
   EXPECT_THAT(positions({"backup", file}), HasSubstr("exit 0"));
   EXPECT_THAT(run({CONVOY_PROGRAM, "sign-out", "ada"}), HasSubstr("exit 0"));
   lose_store();
-  EXPECT_THAT(positions({"restore", file}), HasSubstr("exit 0"));
+  EXPECT_THAT(positions({"restore", file, kNoEtcd}), HasSubstr("exit 0"));
   EXPECT_THAT(positions({"export", "ada"}), HasSubstr("signed_out"));
 }
 
@@ -238,7 +243,8 @@ TEST_F(StoreProcesses, ABackupGivesTheLedgerTheSignOutsThatItLacks) {
   beside_ledger("backup", "wednesday");
   EXPECT_EQ(fs::file_size(ledger), size);
   lose_store();
-  beside_ledger("restore", "monday");
+  EXPECT_THAT(positions({"restore", folder.path() / "monday", "--ledger", ledger, kNoEtcd}),
+              HasSubstr("exit 0"));
   EXPECT_THAT(positions({"export", "ada"}), HasSubstr("signed_out"));
 }
 
@@ -297,9 +303,9 @@ TEST_F(StoreProcesses, ABackupWaitsForNoDirectorThatIsNotRunning) {
 
 TEST_F(StoreProcesses, ABackupGoesThroughAPipe) {
   const auto piped = [&](const std::string& filter) {
-    const std::string line =
-        fmt::format(R"(cd {1} && {0} positions backup - "$@" | {2} | {0} positions restore - "$@")",
-                    CONVOY_PROGRAM, folder.path().string(), filter);
+    const std::string line = fmt::format(
+        R"(cd {1} && {0} positions backup - "$@" | {2} | {0} positions restore - {3} "$@")",
+        CONVOY_PROGRAM, folder.path().string(), filter, kNoEtcd);
     return run({"/bin/sh", "-c", line, "sh"});
   };
   EXPECT_THAT(piped("cat"), HasSubstr("restored 5000 positions"));
@@ -318,7 +324,7 @@ TEST_F(StoreProcesses, ABackupBringsBackAStoreThatLostEveryDisk) {
   EXPECT_THAT(positions({"status"}), HasSubstr("exit 2"));
   cluster.start_all();
   EXPECT_THAT(load("verify"), ::testing::AllOf(HasSubstr("exit 1"), HasSubstr("\"lost\":5000")));
-  EXPECT_THAT(positions({"restore", file}), HasSubstr("restored 5000 positions"));
+  EXPECT_THAT(positions({"restore", file, kNoEtcd}), HasSubstr("restored 5000 positions"));
   expect_nothing_lost();
 }
 
