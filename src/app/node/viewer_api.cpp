@@ -8,26 +8,26 @@
 #include "app/site/token_refusal.h"
 #include "protocol/routing/hashing.h"
 #include "protocol/routing/short_route.h"
-#include "roles/edge/position_writer.h"
+#include "roles/edge/saves.h"
 
 namespace convoy::node {
 namespace {
 
-// N of /v1/lectures/N/start.
-std::optional<LectureId> lecture_to_start(std::string_view path) {
+// N of /v1/lectures/N, followed by `suffix`.
+std::optional<LectureId> lecture_in(std::string_view path, std::string_view suffix) {
   constexpr std::string_view kPrefix = "/v1/lectures/";
-  constexpr std::string_view kSuffix = "/start";
   if (!path.starts_with(kPrefix)) return std::nullopt;
   path.remove_prefix(kPrefix.size());
-  if (!path.ends_with(kSuffix)) return std::nullopt;
-  path.remove_suffix(kSuffix.size());
+  if (!path.ends_with(suffix)) return std::nullopt;
+  path.remove_suffix(suffix.size());
   return parse_number<LectureId>(path);
 }
 
 nlohmann::json describe_places(const std::optional<PositionRecord>& record) {
   auto places = nlohmann::json::array();
-  for (const auto& [frame, viewing, time] : places_for_players(record.value_or(PositionRecord()))) {
-    places.push_back({{"frame", frame}, {"viewing", viewing}, {"time", time}});
+  for (const wire::KeptPlace& place : places_for_players(record.value_or(PositionRecord()))) {
+    places.push_back({{"frame", place.frame}, {"viewing", place.viewing}, {"time", place.time}});
+    if (place.glance) places.back()["glance"] = true;
   }
   return places;
 }
@@ -35,8 +35,10 @@ nlohmann::json describe_places(const std::optional<PositionRecord>& record) {
 }  // namespace
 
 bool ViewerApi::handle(Time now, const net::HttpRequest& request, const net::HttpReply& reply) {
-  const std::optional<LectureId> lecture = lecture_to_start(request.path);
-  if (!lecture && request.path != "/v1/map" && request.path != "/v1/places") return false;
+  const std::optional<LectureId> lecture = lecture_in(request.path, "/start");
+  const std::optional<LectureId> saved_in = lecture_in(request.path, "/place");
+  if (!lecture && !saved_in && request.path != "/v1/map" && request.path != "/v1/places")
+    return false;
   // Course pages on other sites read these. The token, not the origin, is what admits them.
   const net::HttpReply answer = [reply](net::HttpResponse response) {
     response.allow_any_origin = true;
@@ -44,10 +46,12 @@ bool ViewerApi::handle(Time now, const net::HttpRequest& request, const net::Htt
   };
   const TokenVerdict verdict = judge_(request.bearer_token());
   const Grant* grant = std::get_if<Grant>(&verdict);
-  if (request.method != "GET") {
-    answer(net::text_response(405, "use GET"));
+  if (const std::string method = saved_in ? "POST" : "GET"; request.method != method) {
+    answer(net::text_response(405, "use " + method));
   } else if (grant == nullptr) {
     answer(refuse_token(std::get<TokenFault>(verdict)));
+  } else if (saved_in) {
+    places_.save(now, *grant, *saved_in, request, answer);
   } else if (lecture) {
     answer_start(now, *grant, *lecture, request, answer);
   } else if (request.path == "/v1/places") {
@@ -74,7 +78,8 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
     return reply(net::text_response(400, "speed must be 75, 100, 125, 150, 175 or 200"));
   }
   store_.read(now, {grant.student, lecture}, now + wire::kLongestAnswer,
-              [this, reply, student = grant.student, group = RouteKey(lecture, speed, request.zone),
+              [this, reply, lecture, student = grant.student,
+               group = RouteKey(lecture, speed, request.zone),
                frames = info->frames](Time answered, const PositionStore::Result& result) {
                 const Frame frame = result.place().value_or(0);
                 const auto whole = member_.router().route_for_page(
@@ -83,7 +88,8 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
                     whole ? shorten_around(*whole, frame) : member_.route(answered, group, frames);
                 nlohmann::json start{{"route", nlohmann::json::parse(wire::encode(route))},
                                      {"position", nullptr},
-                                     {"time", std::time(nullptr)}};
+                                     {"time", std::time(nullptr)},
+                                     {"clock", store_.clock(answered, {student, lecture})}};
                 if (!whole) start["mapless"] = true;
                 if (const auto place = result.place()) start["position"] = *place;
                 if (result.quorum) start["places"] = describe_places(result.record);

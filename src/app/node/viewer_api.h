@@ -10,7 +10,7 @@
 namespace convoy::node {
 
 // What a page asks an edge before it connects (docs/protocol.md): the map, a lecture's start, and
-// the student's places.
+// the student's places. A page that cannot connect also saves here.
 class ViewerApi {
  public:
   ViewerApi(net::TokenCheck judge, const Member& member, const media::DiskLibrary& library,

@@ -1,5 +1,5 @@
-convoy_library(site convoy_auth convoy_config convoy_core convoy_crypto convoy_media convoy_net
-               convoy_positions convoy_search)
+convoy_library(site convoy_auth convoy_config convoy_core convoy_crypto convoy_edge convoy_media
+               convoy_net convoy_positions convoy_search)
 
 include(${PROJECT_SOURCE_DIR}/cmake/web.cmake)
 convoy_embed_web(convoy_site student_web_files player/player.ts player/sound-worklet.ts

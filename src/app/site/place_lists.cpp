@@ -1,10 +1,12 @@
 #include "app/site/place_lists.h"
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "app/site/lecture_lists.h"
 #include "app/site/lecture_site.h"
 #include "base/core/promises.h"
+#include "roles/edge/saves.h"
 
 namespace convoy {
 namespace {
@@ -42,12 +44,21 @@ std::set<LectureId> parse_ids(std::string_view text) {
   return {};
 }
 
-nlohmann::json latest_place(const PositionRecord& record) {
-  const auto places = record.shown();
+nlohmann::json latest_place(const PositionRecord& record, bool watched) {
+  const std::vector<wire::KeptPlace> places = places_for_players(record);
   if (places.empty()) return nullptr;
-  return {{"frame", places.front().frame},
-          {"viewing", places.front().viewing},
-          {"time", places.front().time / (1s / 1us)}};
+  const wire::KeptPlace& first = places.front();
+  nlohmann::json place{{"frame", first.frame}, {"viewing", first.viewing}, {"time", first.time}};
+  if (first.glance) place["glance"] = true;
+  if (watched) place["watched"] = true;
+  return place;
+}
+
+// 0 if the text is no viewing's id.
+std::uint64_t parse_viewing(std::string_view text) {
+  std::uint64_t id = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
+  return error == std::errc() && end == text.end() && id <= wire::kLargestInteger ? id : 0;
 }
 
 }  // namespace
@@ -78,15 +89,66 @@ void PlaceLists::answer(Time now, const Grant& grant, net::HttpFields query,
   const auto gathered = std::make_shared<Gathered>(Gathered{ids.size()});
   if (ids.empty()) reply({.body = gathered->answer.dump()});
   for (const LectureId id : ids) {
-    store_.read(now, {grant.student, id}, now + promise::kLongestSave,
-                [gathered, id, reply](Time, const PositionStore::Result& result) {
+    const PositionKey key{grant.student, id};
+    const LectureCut cut = cut_of(library_.find(id).value_or(LectureInfo()));
+    store_.read(now, key, now + promise::kLongestSave,
+                [=, this](Time then, const PositionStore::Result& result) {
                   if (result.quorum) {
+                    const PositionRecord record = result.record.value_or(PositionRecord());
                     gathered->answer["places"][std::to_string(id)] =
-                        latest_place(result.record.value_or(PositionRecord()));
+                        latest_place(record, record.watched(cut));
+                    keep_watched(then, key, record, cut);
+                  } else {
+                    gathered->answer["unknown"].push_back(id);
                   }
                   if (--gathered->awaited == 0) reply({.body = gathered->answer.dump()});
                 });
   }
+}
+
+// A trim can make a lecture watched with no save, and it stays so when the trim is undone.
+void PlaceLists::keep_watched(Time now, const PositionKey& key, const PositionRecord& record,
+                              const LectureCut& cut) {
+  const LectureProgress& held = record.progress;
+  if (!record.watched(cut) || (held.watched && held.recording == cut.recording)) return;
+  const PositionRecord watched{
+      .progress = {.recording = cut.recording, .time = held.time + 1, .watched = true},
+      .generation = record.generation,
+      .day = record.day};
+  store_.submit(now, {key, watched, PositionStore::Urgency::kRoutine}, [](Time, const auto&) {});
+}
+
+void PlaceLists::save(Time now, const Grant& grant, LectureId lecture,
+                      const net::HttpRequest& request, const net::HttpReply& reply) {
+  const auto named = request.query.find("viewing");
+  const std::uint64_t viewing = named == request.query.end() ? 0 : parse_viewing(named->second);
+  if (viewing == 0) return reply(net::text_response(400, "`viewing` must be from 1 to 2^53 - 1"));
+  const auto decoded = wire::decode_player_message(request.body);
+  if (const auto* error = std::get_if<wire::Error>(&decoded))
+    return reply(net::text_response(400, error->message));
+  const auto* save = std::get_if<wire::Save>(&std::get<wire::PlayerMessage>(decoded));
+  if (save == nullptr) return reply(net::text_response(400, "the body must be a `save` message"));
+  if (!charge_student(now, grant.student, 1)) return reply(too_many());
+  if (auto refusal = refuse_lecture(library_, grant, lecture)) return reply(*std::move(refusal));
+  const std::optional<LectureInfo> info = library_.find(lecture);
+  if (!info) return reply(net::text_response(404, "there is no such lecture"));
+  if (!kOfAll.charge(now, saves_spent_until_, 1)) return reply(too_many());
+
+  Saves saves(now, store_, {grant.student, lecture}, viewing);
+  saves.set_lecture(*info);
+  const DatedSave dated = saves.dated(now, *save, /*with_play=*/true);
+  const bool hurried = save->awaited || save->claim;
+  using enum PositionStore::Urgency;
+  store_.submit(now, {saves.key(), saves.update_for(now, dated), hurried ? kSoon : kRoutine},
+                [saves, dated, reply](Time then, const PositionStore::Result& result) mutable {
+                  const wire::EdgeMessage answer =
+                      result.quorum
+                          ? saves.answer(then, dated, result.record.value_or(PositionRecord()))
+                          : wire::Unsaved{dated.save.sequence};
+                  net::HttpResponse response{.body = wire::encode(answer)};
+                  if (!result.quorum) response.status = 503;
+                  reply(std::move(response));
+                });
 }
 
 }  // namespace convoy

@@ -9,9 +9,9 @@
 
 namespace convoy {
 
-// Tells a course's page how far its student is in each lecture. Each is a read of the store, which
-// starts and saves need more, so past the edge's allowance or the student's it answers 429. For the
-// loop's thread.
+// Tells a course's page how far its student is in each lecture, and takes the saves of a page that
+// has no WebSocket. Each is a request to the store, which those who have one need more, so past the
+// edge's allowance or the student's it answers 429. For the loop's thread.
 class PlaceLists {
  public:
   static constexpr std::size_t kReadsASecond = 1000;
@@ -20,13 +20,18 @@ class PlaceLists {
       : library_(library), store_(store) {}
 
   void answer(Time now, const Grant& grant, net::HttpFields query, const net::HttpReply& reply);
+  void save(Time now, const Grant& grant, LectureId lecture, const net::HttpRequest& request,
+            const net::HttpReply& reply);
 
  private:
   bool charge_student(Time now, const StudentId& student, std::size_t lectures);
+  void keep_watched(Time now, const PositionKey& key, const PositionRecord& record,
+                    const LectureCut& cut);
 
   const media::DiskLibrary& library_;
   PositionStore& store_;
   Time spent_until_ = Time::min();
+  Time saves_spent_until_ = Time::min();
   std::unordered_map<StudentId, Time> students_spent_until_;
   Time next_sweep_ = Time::min();
 };

@@ -45,16 +45,6 @@ std::string encode_key(const PositionKey& key) {
   return encoded;
 }
 
-std::string key_of_note(const PositionKey& record, std::uint64_t viewing) {
-  const std::string key = encode_key(record);
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(key.data(), key.size(), viewing);
-  std::string encoded = slot_boundary(slot_of(key));
-  append_big_endian(encoded, hash.high64);
-  append_big_endian(encoded, hash.low64);
-  append_big_endian(encoded, kNoLecture);
-  return encoded;
-}
-
 PositionKey decode_key(std::string_view key) {
   // A note's slot cannot be computed from its hash, so it stays part of the name.
   const bool is_note =

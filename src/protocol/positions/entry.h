@@ -24,8 +24,6 @@ inline constexpr Slot kSlots = 4096;
 
 // Requires a student of at most kMaxStudentBytes.
 std::string encode_key(const PositionKey& key);
-// In the record's slot. It names neither the student nor the lecture to one who lacks `viewing`.
-std::string key_of_note(const PositionKey& record, std::uint64_t viewing);
 bool is_key(std::string_view key);
 PositionKey decode_key(std::string_view key);
 std::string_view student_of(std::string_view key);
@@ -41,9 +39,9 @@ std::string slot_boundary(Slot slot);
 // What can be written to a key. An update is never stored as such.
 using Written = std::variant<PositionRecord, PlaceUpdate, Fact>;
 
-// Values have no order of their own: combine them with `merged`. One with a single place needs no
+// Values have no order of their own: combine them with `merged`. One with a single row needs no
 // allocation.
-struct Value : boost::container::small_vector<unsigned char, 56> {
+struct Value : boost::container::small_vector<unsigned char, 104> {
   using small_vector::small_vector;
   // Boost's goes a byte at a time.
   friend bool operator==(const Value& one, const Value& other) {
@@ -93,7 +91,7 @@ std::optional<std::vector<Entry>> unpack_entries(std::string_view packed);
 // For what this process packed or has checked.
 std::vector<Entry> unpack_trusted(std::string_view packed);
 
-// No lecture has this number. It is that of notes, and of records that format 1 kept for itself.
+// No lecture has this number. It is that of what earlier formats kept beside the records.
 inline constexpr LectureId kNoLecture = std::numeric_limits<LectureId>::max();
 // Nor has any lecture this one. Such a key's student begins with its slot (forgetting.h).
 inline constexpr LectureId kErasures = kNoLecture - 1;

@@ -42,17 +42,28 @@ bool Forgetting::age(PositionRecord& record) const {
   std::uint64_t written = record.day;
   // Fast clocks may have dated a record. No merge can lower a day, and that is as well, for it may
   // be today's clocks that are wrong. Its other times do not tell when it was last written, so it
-  // ages from now. A reservation by nobody notes that day, until the next save replaces it.
+  // ages from now, or from its next save.
   if (expiry_.latest != 0 && written > expiry_.latest + 1U) {
-    if (record.settled() || record.reserved.counter != 0)
-      record.reserved = std::max(record.reserved, {epoch_of_day(expiry_.latest)});
-    written = day_of_epoch(record.reserved.generation) + 1;
+    if (record.redated == 0) record.redated = expiry_.latest;
+    written = record.redated + 1U;
   }
   if (written < expiry_.drop_before) return false;
-  for (Place& place : record.places) {
-    const bool displaced = &place != &record.places.front() && place.time != 0;
-    const std::uint64_t day = displaced ? std::min(written, day_of_epoch(place.time)) : written;
-    if (day < expiry_.hide_before) place.frame = kNoPosition;
+  const auto has_expired = [&](WallTime time) {
+    return (time == 0 ? written : std::min(written, day_of_epoch(time))) < expiry_.hide_before;
+  };
+  const Place* first = record.first();
+  for (Place& row : record.rows) {
+    const PlaceMark* mark = record.mark_of(row.viewing);
+    const bool with_mark = mark != nullptr && mark->hides(row) && has_expired(mark->time);
+    if (has_expired(&row == first ? 0 : row.time) || with_mark) row.frame = kNoPosition;
+  }
+  PlaceMarks& marks = record.marks;
+  marks.erase(std::remove_if(marks.begin(), marks.end(),
+                             [&](const PlaceMark& mark) { return has_expired(mark.time); }),
+              marks.end());
+  if (has_expired(0)) {
+    record.progress = {};
+    record.migrated_frame = 0;
   }
   return true;
 }
@@ -64,15 +75,19 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
   const PositionRecord* erasure = erasure_of(key);
   if (erasure == nullptr && (expiry_.hide_before == 0 || is_erasure(key))) return value;
   std::optional<PositionRecord> record = decode_value(value);
-  if (!record || (erasure != nullptr && record->reserved <= erasure->revision)) return kAbsent;
+  if (record && erasure != nullptr) record = merged(*record, *erasure);
+  if (!record || (erasure != nullptr && record->empty())) return kAbsent;
   if (expiry_.hide_before != 0 && !age(*record)) return kAbsent;
-  return encode_value(erasure == nullptr ? *record : merged(*record, *erasure));
+  return encode_value(*record);
 }
 
-Value Forgetting::accepted(const Value& held, const Value& sent) {
+Value Forgetting::accepted(std::string_view key, const Value& held, const Value& sent) const {
   const std::optional<PlaceUpdate> update = decode_update(sent);
   if (!update) return sent;
-  const std::optional<PositionRecord> record = convoy::accepted(decode_value(held), *update);
+  // A kept record has its erasure in it.
+  std::optional<PositionRecord> record = decode_value(held);
+  if (const PositionRecord* erasure = record ? nullptr : erasure_of(key)) record = *erasure;
+  record = convoy::accepted(record, *update);
   return record ? encode_value(*record) : kAbsent;
 }
 

@@ -19,7 +19,6 @@ class PositionStore {
   enum class Failure : std::uint8_t {
     kNoQuorum,  // Too few replicas answered in time. The others say nothing against the store:
     kHeldUp,    // a quorum has just said that it serves, and it was the way there that stalled;
-    kRivals,    // other writers of the record kept coming first;
     kUnsent,    // the client had too many requests pending, or has changed to another store.
   };
   struct Result {
@@ -49,8 +48,6 @@ class PositionStore {
     std::optional<store::Written> written;  // Nothing for a read.
     Urgency urgency = Urgency::kPrompt;
     std::optional<Time> read_by;  // For a read that cannot wait as long as a write.
-    // If not 0, it is for that viewing's note beside the record (former_places.h).
-    std::uint64_t note_of = 0;
   };
 
   virtual ~PositionStore() = default;

@@ -1,110 +1,108 @@
 #include "protocol/positions/record.h"
 
 #include <algorithm>
-#include <functional>
-#include <span>
 #include <tuple>
 
 namespace convoy {
 namespace {
 
-constexpr std::uint32_t kFirstRestored = kRestoredClient << 16;
-
-// An update moves no place in its list, so this order is made on reading.
-void order_behind_first(std::span<Place> places) {
-  if (places.empty()) return;
-  std::ranges::stable_sort(places.subspan(1), std::greater(), [](const Place& place) {
-    return std::pair(is_live(place), place.time);
-  });
+void absorb(Place& row, const Place& other) {
+  const auto order = [](const Place& copy) {
+    return std::tuple(copy.sequence, copy.frame != kNoPosition, copy.frame, !copy.migrated,
+                      copy.client, std::string_view(copy.later));
+  };
+  if (order(other) > order(row)) {
+    std::tie(row.sequence, row.frame, row.migrated, row.client, row.later) =
+        std::tie(other.sequence, other.frame, other.migrated, other.client, other.later);
+  }
+  // A replica that has missed a save makes the next one's row without these.
+  row.time = std::max(row.time, other.time);
+  row.rank = std::max(row.rank, other.rank);
+  row.generation = std::max(row.generation, other.generation);
+  row.played = std::max(row.played, other.played);
+  row.inherited = std::max(row.inherited, other.inherited);
+  row.restored = row.restored && other.restored;
 }
 
-auto rank_of_copy(const Place& place) {
-  return std::tuple(place.viewing, place.sequence, place.frame != kNoPosition, place);
+void absorb(PlaceMark& mark, const PlaceMark& other) {
+  std::tie(mark.time, mark.frame) =
+      std::pair(std::max(std::pair(mark.time, mark.frame), std::pair(other.time, other.frame)));
+  mark.dropped = std::max(mark.dropped, other.dropped);
+  mark.played = std::max(mark.played, other.played);
+  mark.generation = std::max(mark.generation, other.generation);
+  mark.serial = std::max(mark.serial, other.serial);
 }
 
-bool share_browser(const Place& one, const Place& other) {
-  if (is_live(one) && is_live(other)) return one.client == other.client;
-  if (one.client == kRestoredClient || other.client == kRestoredClient) return one == other;
-  return restored_client(one.client) == restored_client(other.client);
+void absorb(LectureProgress& progress, const LectureProgress& other) {
+  if (progress.recording != other.recording) {
+    if (std::pair(other.time, other.recording) > std::pair(progress.time, progress.recording))
+      progress = other;
+    return;
+  }
+  progress.time = std::max(progress.time, other.time);
+  progress.watched = progress.watched || other.watched;
+  progress.runs.insert(progress.runs.end(), other.runs.begin(), other.runs.end());
+  progress.runs = joined(std::move(progress.runs));
+}
+
+template <typename List, typename Item>
+void add(List& list, const Item& item) {
+  if (list.empty() || list.back().viewing < item.viewing) return list.push_back(item);
+  const auto at = std::ranges::lower_bound(list, item.viewing, {}, &Item::viewing);
+  if (at->viewing == item.viewing) return absorb(*at, item);
+  list.insert(at, item);
+}
+
+template <typename List>
+const typename List::value_type* find(const List& list, std::uint64_t viewing) {
+  const auto found = std::ranges::find(list, viewing, &List::value_type::viewing);
+  return found == list.end() ? nullptr : &*found;
 }
 
 }  // namespace
 
-std::uint32_t restored_client(std::uint32_t client) {
-  return client >= kFirstRestored ? client
-                                  : kFirstRestored + client % (kRestoredClient - kFirstRestored);
+const Place* PositionRecord::row_of(std::uint64_t viewing) const { return find(rows, viewing); }
+
+const PlaceMark* PositionRecord::mark_of(std::uint64_t viewing) const {
+  return find(marks, viewing);
 }
 
-std::uint32_t live_client(std::uint32_t client) {
-  return client >= kFirstRestored ? client / 2 : client;
+WallTime PositionRecord::latest() const {
+  WallTime time = std::max({generation, erased, origin.generation});
+  for (const Place& row : rows) time = std::max({time, row.time, row.generation});
+  for (const PlaceMark& mark : marks) time = std::max({time, mark.time, mark.generation});
+  return time;
 }
 
-bool is_live(const Place& place) { return place.client < kFirstRestored; }
-
-Places PositionRecord::shown() const {
-  Places shown;
-  std::ranges::copy_if(places, std::back_inserter(shown),
-                       [](const Place& place) { return place.frame != kNoPosition; });
-  order_behind_first({shown.data(), shown.size()});
-  return shown;
-}
-
-std::optional<Frame> PositionRecord::place() const {
-  const Places all = shown();
-  return all.empty() ? std::nullopt : std::optional(all.front().frame);
+bool PositionRecord::empty() const {
+  return rows.empty() && marks.empty() && progress == LectureProgress() && migrated_frame == 0;
 }
 
 PositionRecord merged(const PositionRecord& one, const PositionRecord& other) {
-  const auto [low, high] = std::minmax(one, other, [](const auto& left, const auto& right) {
-    return std::pair(left.revision, left.places.size()) <
-           std::pair(right.revision, right.places.size());
-  });
-  PositionRecord both = high;
-  if (low.revision == high.revision) {
-    for (std::size_t slot = 0; slot < low.places.size(); ++slot) {
-      both.places[slot] = std::ranges::max(low.places[slot], high.places[slot], {}, rank_of_copy);
+  PositionRecord both{.generation = std::max(one.generation, other.generation),
+                      .erased = std::max(one.erased, other.erased),
+                      .origin = std::max(one.origin, other.origin),
+                      .day = std::max(one.day, other.day),
+                      .redated = std::max(one.redated, other.redated)};
+  for (const PositionRecord* side : {&one, &other}) {
+    for (const PlaceMark& mark : side->marks) {
+      if (mark.generation >= both.generation) add(both.marks, mark);
+    }
+    if (side->generation == both.generation) absorb(both.progress, side->progress);
+    if (std::max(side->generation, side->origin.generation) >= both.generation)
+      both.migrated_frame = std::max(both.migrated_frame, side->migrated_frame);
+  }
+  while (both.marks.size() > kMostMarks)
+    both.marks.erase(std::ranges::min_element(both.marks, {}, &PlaceMark::serial));
+  for (const PositionRecord* side : {&one, &other}) {
+    for (const Place& row : side->rows) {
+      const PlaceMark* mark = both.mark_of(row.viewing);
+      const bool dropped = mark != nullptr && mark->drops(row);
+      const bool replaced = row.migrated && side->origin < both.origin;
+      if (row.generation >= both.generation && !dropped && !replaced) add(both.rows, row);
     }
   }
-  both.reserved = std::max(one.reserved, other.reserved);
-  both.erased = std::max(one.erased, other.erased);
-  both.day = std::max(one.day, other.day);
   return both;
-}
-
-std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
-                                       const PlaceUpdate& update) {
-  if (!held) return std::nullopt;
-  PositionRecord record = *held;
-  const auto own = std::ranges::find(record.places, update.place.viewing, &Place::viewing);
-  if (own == record.places.end() || own->sequence >= update.place.sequence) return std::nullopt;
-  // A late pause of the first place must not seem later than one that is about to overtake it.
-  const WallTime time = own == record.places.begin()
-                            ? std::max(own->time, update.place.time)
-                            : time_of_save(held->places, own->viewing, update.place.time);
-  *own = update.place;
-  own->time = time;
-  record.day = update.day;
-  return record;
-}
-
-WallTime time_of_save(const Places& places, std::uint64_t viewing, WallTime clock) {
-  for (const Place& place : places)
-    clock = std::max(clock, place.time + (place.viewing == viewing ? 0 : 1));
-  return clock;
-}
-
-Places with_room(std::vector<Place> places, std::uint64_t spared) {
-  order_behind_first(places);
-  const auto crowding = [&](const Place& place) {
-    const bool stays = spared != 0 && place.viewing == spared;
-    return stays ? 0 : std::ranges::count_if(places, std::bind_front(share_browser, place));
-  };
-  while (places.size() > kMostPlaces) {
-    const auto last =
-        std::ranges::max_element(places.rbegin(), std::prev(places.rend()), {}, crowding);
-    places.erase(std::prev(last.base()));
-  }
-  return {places.begin(), places.end()};
 }
 
 }  // namespace convoy

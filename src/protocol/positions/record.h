@@ -1,12 +1,15 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <compare>
 #include <limits>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/core/types.h"
+#include "protocol/positions/played.h"
 
 // What the store keeps for one student and lecture. docs/positions.md gives the rules.
 
@@ -27,82 +30,143 @@ using Day = std::uint16_t;
 // each replica forgets for itself what has expired.
 inline constexpr Frame kNoPosition = std::numeric_limits<Frame>::max();
 
-// One viewing's latest save.
+// A glance has played fewer frames. Play is counted no further, and unknown play counts as this.
+inline constexpr std::uint16_t kGlanceFrames = 30 * kFramesPerSecond;
+
+// One viewing's row. Only that viewing's saves change it.
 struct Place {
   std::uint64_t viewing = 0;
   std::uint64_t sequence = 0;
   Frame frame = 0;
-  WallTime time = 0;
+  WallTime time = 0;         // Of its latest play.
   std::uint32_t client = 0;  // Names the browser, so that its reloads push out only its own places.
-  auto operator<=>(const Place&) const = default;
+  std::uint64_t rank = 0;    // The highest is first.
+  WallTime generation = 0;   // It outlives the erasures up to this one.
+  std::uint16_t played = kGlanceFrames;
+  std::uint16_t inherited = 0;  // The play of the places from which it continued.
+  bool restored = false;        // From another store's backup.
+  bool migrated = false;        // From the list that the record's `origin` names.
+  std::string later;            // Fields of later releases, which stay with their sequence.
+  bool operator==(const Place&) const = default;
+
+  // Its own and what it inherited.
+  std::uint16_t all_played() const { return std::min<int>(played + inherited, kGlanceFrames); }
+  bool is_glance() const { return all_played() < kGlanceFrames; }
 };
 
-// A place that was restored from another store's backup has a client whose upper half is all ones.
-// The lower half is a hash of its browser, or all ones too if that is unknown.
-inline constexpr std::uint32_t kRestoredClient = std::numeric_limits<std::uint32_t>::max();
-std::uint32_t restored_client(std::uint32_t client);
-// What to store for a browser's number, which must not pass for a restored one.
-std::uint32_t live_client(std::uint32_t client);
-bool is_live(const Place& place);
+// Says that a viewing's place was left: another viewing continued from it, or the cap took its row.
+struct PlaceMark {
+  std::uint64_t viewing = 0;
+  Frame frame = 0;
+  WallTime time = 0;                     // The row was earlier,
+  std::uint16_t played = kGlanceFrames;  // and had played no more than this in all.
+  WallTime generation = 0;               // The row's.
+  std::uint64_t dropped = 0;             // Its sequence, if the cap took it.
+  std::uint32_t serial = 0;              // Of too many marks, the highest stay.
+  bool operator==(const PlaceMark&) const = default;
 
-inline constexpr std::size_t kMostPlaces = 4;
-// Of different viewings. The first is where the student left off.
-using Places = boost::container::static_vector<Place, kMostPlaces>;
+  // Whoever made the mark may have lagged, so it says nothing of a row that is more than it saw.
+  // The row that continued is no earlier than its mark, so no two rows can hide each other.
+  bool covers(const Place& row) const { return row.time < time && row.all_played() <= played; }
+  bool hides(const Place& row) const { return row.frame == frame && covers(row); }
+  bool drops(const Place& row) const {
+    return dropped != 0 && row.sequence <= dropped && covers(row);
+  }
+};
 
-// Names one list of places. Only its author writes that list, and only once.
-struct Revision {
-  // When the record's unbroken history began. It moves after an erasure, or if data may have been
-  // lost, so that nothing from before can win.
+// What all viewings together have played of one recording.
+struct LectureProgress {
+  std::uint32_t recording = 0;
+  WallTime time = 0;  // Of the latest save. Between two recordings, the later stays.
+  PlayedRuns runs;    // Joined.
+  bool watched = false;
+  bool operator==(const LectureProgress&) const = default;
+};
+
+// A lecture as it is now.
+struct LectureCut {
+  std::uint32_t recording = 0;  // A trim does not change it.
+  PlayedRun frames;
+  bool operator==(const LectureCut&) const = default;
+};
+
+// Names a list of places that a release up to 0.6.0 wrote. A higher one replaced it.
+struct ListName {
   WallTime generation = 0;
   std::uint64_t counter = 0;
   std::uint32_t author = 0;
-  auto operator<=>(const Revision&) const = default;
+  auto operator<=>(const ListName&) const = default;
 };
 
+inline constexpr std::size_t kMostPlaces = 4;  // That are offered, and one glance.
+inline constexpr std::size_t kMostRows = 8;    // After a save. A merge may give more.
+inline constexpr std::size_t kMostMarks = 16;
+
+// Of different viewings. The first is where the student left off.
+using Places = boost::container::static_vector<Place, kMostPlaces + 1>;
+using PlaceRows = boost::container::small_vector<Place, 2>;
+using PlaceMarks = boost::container::small_vector<PlaceMark, 2>;
+
 struct PositionRecord {
-  Places places;
-  Revision revision;
-  Revision reserved = revision;  // Higher while somebody is making the next list.
-  WallTime erased = 0;           // The generation of the student's latest erasure.
-  Day day = 0;                   // Of the last write, or 0. It orders nothing.
+  PlaceRows rows;    // By rising viewing, once merged or encoded.
+  PlaceMarks marks;  // Likewise.
+  LectureProgress progress;
+  WallTime generation = 0;  // Of the student's latest erasure. Nothing earlier is kept.
+  WallTime erased = 0;      // When that was made.
+  ListName origin;
+  Frame migrated_frame = 0;  // Of the first place in that list, which told whether it was watched.
+  Day day = 0;               // Of the last write, or 0. It orders nothing.
+  Day redated = 0;           // Stands for a `day` that has turned out to be in the future.
 
   bool operator==(const PositionRecord&) const = default;
 
-  // The places that are not forgotten. Behind the first, the latest save leads, and restored ones
-  // come last.
-  Places shown() const;
-  // Where the student left off.
+  // Null if the viewing has none.
+  const Place* row_of(std::uint64_t viewing) const;
+  const PlaceMark* mark_of(std::uint64_t viewing) const;
+  // No time or generation in it is later.
+  WallTime latest() const;
+  // Whether it says nothing of the student, but perhaps that they were erased.
+  bool empty() const;
+
+  // What is offered is decided on reading, by these (offers.cpp).
+  // Whether the row is neither hidden nor forgotten.
+  bool is_visible(const Place& row) const;
+  // The row where the student left off, or null.
+  const Place* first() const;
   std::optional<Frame> place() const;
-  // No list that leaves out what this record shows can be on its way.
-  bool settled() const { return reserved == revision; }
+  // The places to offer. Behind the first, the latest leads, and restored ones come last.
+  Places shown() const;
+  bool watched(const LectureCut& cut) const;
 };
 
-// The usual save. It advances its viewing's place in whatever list a replica holds, and adds none.
+// A save. Each replica makes the viewing's row of it, by `accepted`.
 struct PlaceUpdate {
-  Place place;
+  Place place;  // Its rank and what it inherits are left to the replica.
   Day day = 0;
+  // The viewing has played since then, and wants to be first. 0 if it does not.
+  WallTime played_after = 0;
+  bool claim = false;         // A press has begun a sitting, which may have continued from a place.
+  bool paused = false;        // `place.time` is when it stopped playing.
+  std::optional<Frame> from;  // Of the place from which it says that it continued.
+  std::optional<Frame> began_at;   // It continued from a place there, if there is one.
+  std::optional<PlayedRuns> runs;  // Nothing if the player does not tell.
+  LectureCut cut;
   bool operator==(const PlaceUpdate&) const = default;
 };
 
 // An erasure is dated so much late, to stop a device whose edge's clock is a little ahead.
 inline constexpr Duration kErasureMargin = 1s;
 
-inline PositionRecord reservation(const Revision& revision) { return {.reserved = revision}; }
-// Outranks every list of an earlier generation.
 inline PositionRecord erasure_at(WallTime generation) {
-  return {.revision = {.generation = generation}, .erased = generation};
+  return {.generation = generation, .erased = generation};
 }
 
-// Commutative, associative and idempotent, so replicas agree whatever order writes come in.
+// Replicas agree whatever order writes come in, and however often. Only what the cap, an erasure or
+// a new recording has removed can make the order matter, and then a merge of the two results has
+// the more.
 PositionRecord merged(const PositionRecord& one, const PositionRecord& other);
-// What a replica that holds `held` merges for `update`.
+// What a replica that holds `held` holds after `update`. Nothing if it stays as it is.
 std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
                                        const PlaceUpdate& update);
-// The time to give a save of `viewing` that is made at `clock`. It is after every other save in the
-// list, so that no clock decides which place is the oldest.
-WallTime time_of_save(const Places& places, std::uint64_t viewing, WallTime clock);
-// Orders them as `shown` does. While there are too many, the client with the most loses its last,
-// but never the first place, or that of the viewing `spared`.
-Places with_room(std::vector<Place> places, std::uint64_t spared = 0);
 
 }  // namespace convoy

@@ -13,6 +13,7 @@ namespace {
 using Json = boost::json::value;
 
 constexpr std::chrono::milliseconds kLongestDuration = 24h;
+constexpr std::chrono::milliseconds kLongestAge = std::chrono::years(100);
 // Enough for the tree of any message but a long route, so that decoding allocates nothing for it.
 constexpr std::size_t kTreeBytes = 8 << 10;
 
@@ -38,6 +39,12 @@ class Reader {
   template <typename Value>
   void optional(std::string_view name, std::optional<Value>& value) {
     if (const Json* json = find(name)) read(name, *json, value.emplace());
+  }
+
+  // A device may have slept for any time.
+  void optional(std::string_view name, std::optional<Duration>& age) {
+    if (const Json* json = find(name))
+      age = std::chrono::milliseconds(integer(name, *json, kLongestAge.count()));
   }
 
   void check(bool holds, std::string_view problem) {

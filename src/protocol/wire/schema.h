@@ -74,7 +74,12 @@ void fields(auto& io, Is<Save> auto& save) {
   io.optional("seen", save.seen);
   io.optional("paused_ms", save.paused_ago);
   io.optional("stamp", save.stamp);
-  io.optional("pressed_s", save.pressed_s);
+  io.optional("stamp_ms", save.stamp_ago);
+  io.optional("played", save.played);
+  io.optional("runs", save.runs);
+  io.optional("rank", save.rank);
+  io.check(save.runs.size() % 2 == 0 && save.runs.size() <= 2 * Save::kMostRuns,
+           "\"runs\" must hold at most 32 pairs of frames");
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
 }
 
@@ -149,6 +154,7 @@ void fields(auto& io, Is<Admitted> auto& admitted) {
   io.optional("pass", admitted.pass);
   io.optional("standby", admitted.standby);
   io.optional("seen", admitted.seen);
+  io.optional("clock", admitted.clock);
 }
 
 void fields(auto& io, Is<Pass> auto& pass) {
@@ -172,6 +178,7 @@ void fields(auto& io, Is<KeptPlace> auto& place) {
   io.required("frame", place.frame);
   io.required("viewing", place.viewing);
   io.required("time", place.time);
+  io.optional("glance", place.glance);
 }
 
 void fields(auto& io, Is<Saved> auto& saved) {
@@ -179,6 +186,7 @@ void fields(auto& io, Is<Saved> auto& saved) {
   io.required("position", saved.position);
   io.required("epoch", saved.epoch);
   io.optional("places", saved.places);
+  io.optional("rank", saved.rank);
 }
 
 void fields(auto& io, Is<Unsaved> auto& unsaved) {

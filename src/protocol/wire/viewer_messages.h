@@ -40,14 +40,16 @@ struct KeptPlace {
   Frame frame = 0;
   std::uint64_t viewing = 0;
   std::uint64_t time = 0;  // Of the save, in seconds since 1970, or 0.
+  bool glance = false;
   bool operator==(const KeptPlace&) const = default;
 };
 
 struct Save {
+  static constexpr std::size_t kMostRuns = 32;
   std::uint64_t sequence = 0;
   Frame position = 0;
   std::optional<Frame> interrupted;
-  std::uint64_t epoch = 0;  // The highest that the player has kept, or 0.
+  std::uint64_t epoch = 0;  // The latest erasure's generation that the player has kept, or 0.
   bool claim = false;
   std::optional<Frame> from;  // Of the stored place from which the viewing continued.
   std::uint32_t client = 0;
@@ -55,8 +57,11 @@ struct Save {
   bool awaited = false;  // The screen waits for the answer.
   std::optional<Seen> seen;
   std::optional<Duration> paused_ago;
-  std::optional<std::uint64_t> stamp;  // Of the latest ticket, or 0.
-  std::uint32_t pressed_s = 0;         // In place of a `pressed_ago` that is too long for the wire.
+  std::optional<std::uint64_t> stamp;  // Of the latest ticket or admission, or 0.
+  std::optional<Duration> stamp_ago;   // Since that came.
+  std::optional<Frame> played;         // How many frames the viewing has shown in all.
+  std::vector<Frame> runs;  // Of those not yet acknowledged: each first frame, and each end.
+  std::uint64_t rank = 0;   // Of the latest `saved`.
 };
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
@@ -155,9 +160,10 @@ struct Admitted {
   std::uint64_t viewing = 0;
   Duration due_in{};
   std::string pass;
-  Stamp stamp = 0;       // For a play that reports.
-  bool standby = false;  // The player should keep a connection to this edge's successor.
-  bool seen = false;     // Saves should have `seen`.
+  Stamp stamp = 0;          // For a play that reports.
+  bool standby = false;     // The player should keep a connection to this edge's successor.
+  bool seen = false;        // Saves should have `seen`.
+  std::uint64_t clock = 0;  // A stamp for saves.
 };
 
 // Replaces the one in `admitted`. It proves to any edge that the viewer is owed these frames.
@@ -219,6 +225,7 @@ struct Saved {
   Frame position = 0;
   std::uint64_t epoch = 0;
   std::vector<KeptPlace> places;
+  std::uint64_t rank = 0;  // With it, the viewing is first again in a store that goes back in time.
 };
 
 enum class UnsavedReason : std::uint8_t { kNoQuorum, kSuperseded };
@@ -238,12 +245,13 @@ struct Unsaved {
   EdgeHealth silent = EdgeHealth::kUnknown;
 };
 
+// Asks for the save again.
 struct Ticket {
   std::uint64_t sequence = 0;
   std::uint64_t epoch = 0;
-  std::optional<Frame> position;  // The first place, which a save with this epoch overtakes.
+  std::optional<Frame> position;  // The first place, which a claim with this stamp overtakes.
   std::vector<KeptPlace> places;
-  std::uint64_t stamp = 0;  // A save that names it was written after this ticket.
+  std::uint64_t stamp = 0;  // The store's time. A save that names it was written later.
   bool unread = false;      // The store has not answered, so `places` may be outdated or missing.
 };
 

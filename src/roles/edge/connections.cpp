@@ -149,9 +149,6 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   viewer.referral.on_play();
   viewer.request = {play, now};
   network_.hurry();
-  // It was written before the admission, so nothing limits how long it has been on its way.
-  if (auto& save = viewer.request->play.save; save && save->pressed_ago)
-    *save->pressed_ago += PositionWriter::kUnknownAge;
   viewer.request->play.switching =
       play.switching && !is_handover(viewer.request->intent) && viewer.seat.stream() != nullptr;
   if (const auto denial = check_at_door(now, viewer, play)) return refuse(now, viewer, *denial);
@@ -254,7 +251,7 @@ void Connections::serve(Time now, Viewer& viewer) {
   admit(now, viewer, {});
   if (recovers && past_end) sender_.tell(now, viewer, wire::Ended{});
   if (recovers && !past_end) recovery_.meet_again(now, viewer, play);
-  if (play.save) handle(now, viewer, *play.save);
+  if (play.save) handle(now, viewer, *play.save, /*with_play=*/true);
 }
 
 bool Connections::confirm(Time now, Viewer& viewer) {
@@ -290,7 +287,8 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
                               .pass = entitlements_.on_admitted(now, viewer, request),
                               .stamp = play.reports ? wire::stamp_of(now) : 0,
                               .standby = wants_frames(request.intent) && asks_for_standbys(),
-                              .seen = sender_.observer() != nullptr});
+                              .seen = sender_.observer() != nullptr,
+                              .clock = saving_.stamp(now, viewer)});
   routes_.send_if_owed(now, viewer);
 }
 
@@ -345,11 +343,11 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Halt& halt) {
   viewer.seat.stream()->halt_before(viewer, *halt.before);
 }
 
-void Connections::handle(Time now, Viewer& viewer, const wire::Save& save) {
+void Connections::handle(Time now, Viewer& viewer, const wire::Save& save, bool with_play) {
   if (!viewer.writer) return expel(now, viewer, {"malformed", "save comes after admitted"});
   if (auto* observer = sender_.observer(); observer != nullptr && save.seen)
     observer->on_seen(now, viewer, *save.seen);
-  saving_.save(now, viewer, save);
+  saving_.save(now, viewer, save, with_play);
 }
 
 void Connections::on_running(Time now, SharedStream& stream) { plays_.on_running(now, stream); }

@@ -56,7 +56,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
 
   void handle(Time now, Viewer& viewer, const wire::Play& play);
   void handle(Time now, Viewer& viewer, const wire::Halt& halt);
-  void handle(Time now, Viewer& viewer, const wire::Save& save);
+  void handle(Time now, Viewer& viewer, const wire::Save& save, bool with_play = false);
   void handle(Time now, Viewer& viewer, const wire::StandBy& standby);
   void handle(Time now, Viewer& viewer, const wire::Late& late) { table_.brake(now, viewer, late); }
   static void handle(Time now, Viewer& viewer, const wire::Hurry& hurry) {

@@ -38,22 +38,23 @@ std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Reques
     hurry(viewer);
     viewer.acknowledged = request.saved == play.frame ? request.saved : play.acknowledged;
     viewer.writer = std::make_shared<PositionWriter>(
-        now, store_, random_, PositionKey{viewer.grant.student, play.lecture}, id,
+        now, store_, PositionKey{viewer.grant.student, play.lecture}, id,
         [this, link = viewer.link, id](Time then, const auto& answer) {
           on_save_answered(then, link, id, answer);
         });
   }
   viewer.victim.on_admitted();
-  viewer.writer->on_admitted(play, request.saved);
+  viewer.writer->on_admitted(play, request.saved, request.lecture);
   return id;
 }
 
-void Saving::save(Time now, Viewer& viewer, const wire::Save& save) {
-  wire::Save within = save;
-  // The lecture's end is no bound, as a trim can be undone.
-  within.position = std::min(save.position, kNoPosition - 1);
-  Recovery::on_save(now, viewer, within);
-  viewer.writer->save(now, within);
+void Saving::save(Time now, Viewer& viewer, const wire::Save& save, bool with_play) {
+  Recovery::on_save(now, viewer, save);
+  viewer.writer->save(now, save, with_play);
+}
+
+std::uint64_t Saving::stamp(Time now, const Viewer& viewer) const {
+  return store_.clock(now, {viewer.grant.student, viewer.group->lecture});
 }
 
 void Saving::hurry(const Viewer& viewer) {

@@ -37,8 +37,10 @@ class Saving {
   void read_saved_position(Time now, Viewer& viewer);
   // Returns the viewing's id.
   std::uint64_t on_admitted(Time now, Viewer& viewer, const Viewer::Request& request);
-  // Requires that the viewer has been admitted.
-  void save(Time now, Viewer& viewer, const wire::Save& save);
+  // Requires that the viewer has been admitted. One that came `with_play` was written before that.
+  void save(Time now, Viewer& viewer, const wire::Save& save, bool with_play = false);
+  // By which the viewer's player dates its saves.
+  std::uint64_t stamp(Time now, const Viewer& viewer) const;
   // For a viewing that ends here. The student's next start must find its last save.
   static void hurry(const Viewer& viewer);
 

@@ -30,7 +30,7 @@ bool answers(const std::vector<Value>& values, const auto& operations) {
 
 // An erased student's record has no day where the erasure is known, and gets one anywhere else.
 bool agree(const Value& one, const Value& other) {
-  return one == other || dated(one, day_of(other)) == dated(other, day_of(one));
+  return dated(one, day_of(other)) == dated(other, day_of(one));
 }
 
 }  // namespace
@@ -52,8 +52,7 @@ void StoreClient::submit(Time now, Request request, Callback done) {
   if (operation.unsent || request.key.student.size() > kMaxStudentBytes) {
     return failed_.push_back(std::move(operation));
   }
-  operation.key =
-      request.note_of == 0 ? encode_key(request.key) : key_of_note(request.key, request.note_of);
+  operation.key = encode_key(request.key);
   if (request.written) operation.value = encode_value(*request.written);
   operation.shares_sync = request.urgency <= Urgency::kSoon;
   const Route route = layout_.route(slot_of(operation.key));
@@ -197,7 +196,7 @@ void StoreClient::choose_store(Time now) {
   }
   adopt(*chosen);
   if (!bound_) return;
-  // Their keys, tickets and values were the other store's, and may mean somebody else in this one.
+  // Their keys and values were the other store's, and may mean somebody else in this one.
   while (!gathered_.empty()) end_gathering(now, gathered_.begin()->first);
   for (Operation& operation : queued_) operation.unsent = true;
   std::ranges::move(std::exchange(queued_, {}), std::back_inserter(failed_));
@@ -335,11 +334,11 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
     if (!operation.done) continue;
     operation.intact_since = std::max(operation.intact_since, intact_since);
     bool unanimous = true;
-    operation.is_update = operation.is_update || is_proposal(operation.value);
     if (!operation.writing_back) {
       operation.value = quorum.front()->values[i];
       for (const Vote* vote : quorum) {
         const Value& value = vote->values[i];
+        if (value == operation.value) continue;
         unanimous = unanimous && agree(value, operation.value);
         operation.value = merged(operation.value, value);
       }
@@ -347,8 +346,7 @@ void StoreClient::conclude(Time now, Batch& batch, const std::vector<const Vote*
     if (unanimous || planted(Bug::kSkipWriteBack)) {
       finish(now, operation, true);
     } else {
-      // An update's answer counts only if a whole quorum held it, and no reservation beside it.
-      operation.writing_back = !operation.is_update;
+      operation.writing_back = true;
       next_send_ = {};
       queued_.push_back(std::move(operation));
     }

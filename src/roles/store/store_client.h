@@ -68,7 +68,6 @@ class StoreClient final : public PositionStore, public Actor {
     Callback done;  // Empty once called.
     bool is_read = false;
     bool shares_sync = false;
-    bool is_update = false;
     bool unsent = false;
     // `value` is the answer, and needs only to reach a quorum.
     bool writing_back = false;

@@ -33,7 +33,6 @@ class FakeStore : public PositionStore {
 
   void submit(Time now, Request request, Callback done) override {
     urgency = request.urgency;
-    if (request.note_of != 0) return answer_for_note(request, done);
     answer(request.key, request.written, request.read_by.value_or(now + gives_up_after) - now,
            std::move(done));
   }
@@ -50,8 +49,6 @@ class FakeStore : public PositionStore {
   Duration started = 480'000h;
   Time intact_since = Time::min();
   std::map<PositionKey, std::optional<PositionRecord>> records;
-  std::map<std::pair<PositionKey, std::uint64_t>, std::optional<Fact>> notes;
-  bool takes_notes = true;
   std::map<PositionKey, int> operations;
   Urgency urgency = Urgency::kPrompt;  // Of the last one.
   int hurries = 0;
@@ -68,16 +65,6 @@ class FakeStore : public PositionStore {
                                              const std::optional<store::Written>& written) {
     if (written) merge_into(records[key], *written);
     return records[key];
-  }
-  void answer_for_note(const Request& request, const Callback& done) {
-    ++operations[request.key];
-    if (!quorum || !takes_notes || latency > gives_up_after)
-      return host_.post(gives_up_after, [done](Time now) { done(now, {}); });
-    host_.post(latency, [=, this](Time now) {
-      std::optional<Fact>& note = notes[{request.key, request.note_of}];
-      if (request.written) note = merged(note.value_or(Fact()), std::get<Fact>(*request.written));
-      done(now, {.quorum = true, .fact = note});
-    });
   }
   void answer(const PositionKey& key, const std::optional<store::Written>& record,
               Duration deadline, Callback done) {

@@ -1,0 +1,102 @@
+#include <algorithm>
+#include <tuple>
+
+#include "protocol/positions/record.h"
+
+namespace convoy {
+namespace {
+
+using Offers = boost::container::small_vector<const Place*, kMostRows + 1>;
+
+// The client that a release up to 0.6.0 gave a restored place whose browser it did not know.
+constexpr std::uint32_t kUnknownClient = std::numeric_limits<std::uint32_t>::max();
+
+bool outranks(const Place& one, const Place& other) {
+  return std::tuple(!one.restored, one.rank, one.viewing) >
+         std::tuple(!other.restored, other.rank, other.viewing);
+}
+
+bool is_later(const Place* one, const Place* other) {
+  return std::tuple(!one->restored, one->time, one->rank, one->viewing) >
+         std::tuple(!other->restored, other->time, other->rank, other->viewing);
+}
+
+// `offers` has the first place, and then the others from the latest on. While too many are no
+// glance, the browser with the most loses its oldest, but not one that has come since the first.
+void make_room_for_real_places(Offers& offers) {
+  const Place* first = offers.front();
+  Offers real;
+  std::ranges::remove_copy_if(offers, std::back_inserter(real), &Place::is_glance);
+  if (real.size() <= kMostPlaces) return;
+  const Place* newest = real[real.front() == first ? 1 : 0];
+  const auto crowding = [&](const Place* place) -> std::ptrdiff_t {
+    if (place == first || (place == newest && !place->restored && place->time > first->rank))
+      return 0;
+    if (place->client == kUnknownClient) return 1;
+    return std::ranges::count(real, place->client, &Place::client);
+  };
+  while (real.size() > kMostPlaces) {
+    const auto loser = std::ranges::max_element(real.rbegin(), real.rend(), {}, crowding);
+    offers.erase(std::ranges::find(offers, *loser));
+    real.erase(std::prev(loser.base()));
+  }
+}
+
+// They take the room that is left. The one that the student is at, or has just left, may be a
+// fifth.
+void make_room_for_glances(Offers& offers) {
+  const bool has_latest = offers.size() > 1 && offers[1]->is_glance() && !offers[0]->is_glance() &&
+                          is_later(offers[1], offers[0]);
+  for (std::size_t index = offers.size() - 1; index > (has_latest ? 1 : 0); --index) {
+    if (offers.size() > kMostPlaces && offers[index]->is_glance())
+      offers.erase(offers.begin() + static_cast<std::ptrdiff_t>(index));
+  }
+}
+
+}  // namespace
+
+bool PositionRecord::is_visible(const Place& row) const {
+  const PlaceMark* mark = mark_of(row.viewing);
+  return row.frame != kNoPosition && (mark == nullptr || !mark->hides(row));
+}
+
+const Place* PositionRecord::first() const {
+  const Place* best = nullptr;
+  for (const Place& row : rows) {
+    if ((best == nullptr || outranks(row, *best)) && is_visible(row)) best = &row;
+  }
+  return best;
+}
+
+std::optional<Frame> PositionRecord::place() const {
+  const Place* row = first();
+  return row == nullptr ? std::nullopt : std::optional(row->frame);
+}
+
+Places PositionRecord::shown() const {
+  Offers offers{first()};
+  if (offers.front() == nullptr) return {};
+  for (const Place& row : rows) {
+    if (&row != offers.front() && is_visible(row)) offers.push_back(&row);
+  }
+  std::sort(offers.begin() + 1, offers.end(), is_later);
+  make_room_for_real_places(offers);
+  make_room_for_glances(offers);
+  Places places;
+  for (const Place* offer : offers) places.push_back(*offer);
+  return places;
+}
+
+bool PositionRecord::watched(const LectureCut& cut) const {
+  const auto [begin, end] = cut.frames;
+  if (begin >= end) return false;
+  const auto reaches = [length = end - begin](std::uint64_t frames, std::uint64_t percent) {
+    return 100 * frames >= percent * length;
+  };
+  // Releases up to 0.6.0 went by the first place alone.
+  if (migrated_frame > begin && reaches(migrated_frame - begin, 98)) return true;
+  return progress.recording == cut.recording &&
+         (progress.watched || reaches(frames_within(progress.runs, cut.frames), 90));
+}
+
+}  // namespace convoy

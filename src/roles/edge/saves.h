@@ -1,0 +1,68 @@
+#pragma once
+
+#include "base/core/library.h"
+#include "protocol/positions/position_store.h"
+#include "protocol/wire/viewer_messages.h"
+
+namespace convoy {
+
+// The record's places as players are told them, without that viewing's own.
+std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
+                                                std::uint64_t viewing = 0);
+inline LectureCut cut_of(const LectureInfo& lecture) {
+  return {lecture.untrimmed_recording, {lecture.first, lecture.frames}};
+}
+
+// A save can be on its way for any time. These are by the store's clock.
+struct DatedSave {
+  wire::Save save;
+  WallTime came = 0;
+  WallTime written_after = 0;
+  bool recent = false;  // Its stamp shows that it was not held up.
+};
+
+// Turns one viewing's saves into writes, and what the store then holds into answers.
+// docs/positions.md gives the rules, and tests/model checks them.
+class Saves {
+ public:
+  Saves(Time now, const PositionStore& store, PositionKey key, std::uint64_t viewing)
+      : store_(store), key_(std::move(key)), viewing_(viewing), opened_(now) {}
+
+  const PositionKey& key() const { return key_; }
+  std::uint64_t viewing() const { return viewing_; }
+  // It began on this connection, and has no row yet.
+  bool is_new() const { return began_at_.has_value(); }
+
+  void set_lecture(const LectureInfo& lecture) { cut_ = cut_of(lecture); }
+  void begin_at(std::optional<Frame> frame);
+  // One that came `with_play` was written before the admission.
+  DatedSave dated(Time now, const wire::Save& save, bool with_play);
+  PlaceUpdate update_for(Time now, const DatedSave& dated) const;
+  // True, once, if the viewing is first by a rank that a disk from before a loss of data could
+  // beat. The save is then to be written again.
+  bool renews_rank(Time now, const PositionStore::Result& result);
+  // `saved`, `unsaved` or `ticket`. A quorum holds `record` after the save's update.
+  wire::EdgeMessage answer(Time now, const DatedSave& dated, const PositionRecord& record);
+  // Has the player save again, and gives it no generation that it had not.
+  wire::Ticket ticket(Time now, const wire::Save& save, const PositionRecord& record);
+
+ private:
+  wire::EdgeMessage answer_after_erasure(Time now, const DatedSave& dated,
+                                         const PositionRecord& record);
+
+  const PositionStore& store_;
+  PositionKey key_;
+  std::uint64_t viewing_;
+  LectureCut cut_;
+  std::optional<Frame> began_at_;
+  std::uint64_t rank_ = 0;  // As in `saved`.
+  Time intact_since_ = Time::min();
+
+  // These stand in for what a simple player does not send.
+  std::uint32_t client_ = 0;  // Where it began, which the reloads of one link share.
+  WallTime stamp_ = 0;        // Of the last ticket.
+  Time opened_;
+  std::optional<Duration> first_pressed_ago_;  // In the first save since then that had one.
+};
+
+}  // namespace convoy
