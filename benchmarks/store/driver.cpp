@@ -110,7 +110,7 @@ void Driver::judge(std::uint64_t index, std::uint32_t floor,
   Ledger::Line& line = ledger_[index];
   const Places places = record ? record->shown() : Places();
   const std::uint32_t sequence = places.empty() ? 0 : places[0].sequence;
-  const Place written = Ledger::record(index, sequence).places[0];
+  const Place written = Ledger::record(index, sequence).rows[0];
   if (sequence < floor) {
     ++tally_.lost;
   } else if (!places.empty() && (sequence > line.sent || places[0].viewing != written.viewing ||

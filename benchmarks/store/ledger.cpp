@@ -33,10 +33,9 @@ PositionKey Ledger::key(std::uint64_t index) const {
 }
 
 PositionRecord Ledger::record(std::uint64_t index, std::uint32_t sequence) {
-  return {.places = {{.viewing = scramble(index, 0) >> 11,
-                      .sequence = sequence,
-                      .frame = static_cast<Frame>(scramble(index, sequence) % 90'000)}},
-          .revision = {.generation = 1, .counter = 1}};
+  return {.rows = {{.viewing = scramble(index, 0) >> 11,
+                    .sequence = sequence,
+                    .frame = static_cast<Frame>(scramble(index, sequence) % 90'000)}}};
 }
 
 }  // namespace convoy::store_load

@@ -333,9 +333,10 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
     Value newest = before;
     auto end = first;
     for (; end != items.end() && (*end)->key == key; ++end) {
-      Value& sent = (*end)->value;
-      sent = forgetting_.kept(key, Forgetting::accepted(newest, sent));
-      newest = merged(newest, sent);
+      const Value& sent = (*end)->value;
+      Value left = forgetting_.kept(key, forgetting_.accepted(key, newest, sent));
+      // What an update leads to has the held value in it.
+      newest = is_proposal(sent) && left != kAbsent ? std::move(left) : merged(newest, left);
     }
     if (newest != before) {
       batch.Put(key, bytes_of(newest));
@@ -344,10 +345,7 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
     }
     recent_.set(key, newest != before ? newest : held);
     const Value shown = forgetting_.shown(key, newest);
-    for (; first != end; ++first) {
-      invariant(includes(shown, (*first)->value), "a disk stores what it is given");
-      (*first)->value = shown;
-    }
+    for (; first != end; ++first) (*first)->value = shown;
   }
   if (batch.Count() > 0) {
     if (auto status = write(batch, std::move(changes)); !status.ok()) return status;

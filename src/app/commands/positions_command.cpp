@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <iostream>
-#include <random>
 
 #include "adapters/auth/sign_in.h"
 #include "adapters/backups/backup_file.h"
@@ -93,6 +92,7 @@ Session::Command show_position(Session& session, PositionKey key) {
 struct LedgerOptions {
   std::filesystem::path path;
   bool lost = false;
+  bool trust_clocks = false;
   std::string trouble;  // Why a backup could not use it.
 };
 
@@ -210,8 +210,10 @@ std::optional<FirstIssuer> issuer_of_unmarked_backup(const Config& config,
 std::string restore(Console& console, const Config& config, const std::string& path,
                     const std::string& issuer, const LedgerOptions& options) {
   BackupSummary summary;
+  summary.in_ledger = open_ledger(options.path).erasures_under({});
   BackupFileReader file(path, [&](std::string_view entries) { summary.add(entries); });
-  Ledger ledger = open_ledger(options.path);
+  Ledger ledger =
+      open_ledger(options.path);  // A backup at the pipe's other end may have written it.
   if (!options.lost && summary.store && ledger.covers(*summary.store, summary.ledger_since))
     require_current_ledger(config, ledger, *summary.store);
   if (!summary.first_issuer) {
@@ -221,9 +223,8 @@ std::string restore(Console& console, const Config& config, const std::string& p
   }
   summary.preferred_issuer = id_of_issuer(config.platform.stored_issuer());
   console.session().note_progress(EventLoop::now());
-  return console.run(restore(
-      console.session(), ledger, std::move(summary), [&] { return file.next(); },
-      std::random_device()(), options.lost));
+  return console.run(restore(console.session(), ledger, std::move(summary),
+                             [&] { return file.next(); }, {options.lost, options.trust_clocks}));
 }
 
 Command::Action define(CLI::App& app) {
@@ -277,6 +278,8 @@ Command::Action define(CLI::App& app) {
   erase->add_flag("--new-ledger", options->ledger.lost, "Begin another, as the store's is lost");
   put_back->add_flag("--without-ledger", options->ledger.lost,
                      "Go on although students who were erased after the backup may come back");
+  put_back->add_flag("--trust-clocks", options->ledger.trust_clocks,
+                     "Let times say whether a student saved before or after their erasure");
   auto* raise = app.add_subcommand(
       "raise-format",
       "Let the store serve again once every replica has been upgraded. It is final");

@@ -28,38 +28,135 @@ struct OldValue {
   big_uint16_buf_t day;
 };
 
+// Format 3 (0.5.0 and 0.6.0) is this head, any reserved name, any erasure's time, and the places.
+struct OldName {
+  big_uint64_buf_t generation;
+  big_uint64_buf_t counter;
+  big_uint32_buf_t author;
+};
+struct OldHead {
+  std::uint8_t format;
+  std::uint8_t flags;
+  OldName name;
+  big_uint16_buf_t day;
+};
+struct OldPlace {
+  big_uint64_buf_t viewing;
+  big_uint64_buf_t sequence;
+  big_uint32_buf_t frame;
+  big_uint64_buf_t time;
+  big_uint32_buf_t client;
+};
+constexpr std::uint8_t kCountOfPlaces = 7;
+constexpr std::uint8_t kHasReservation = 8;
+constexpr std::uint8_t kHasErasure = 16;
+constexpr std::uint32_t kFirstRestoredClient = 0xffff'0000;
+constexpr std::uint32_t kUnknownRestoredClient = 0xffff'ffff;
+
+// What a record of any earlier format says. A higher name replaced the whole list.
+struct OldList {
+  ListName name;
+  std::vector<Place> places;  // The first was the position. The others went by their times.
+  WallTime erased = 0;
+  Day day = 0;
+};
+
 // 0 if `bytes` does not begin with an old format's number.
 std::size_t old_size(std::string_view bytes) {
   if (bytes.starts_with('\1')) return offsetof(OldValue, origin);
-  return bytes.starts_with('\2') ? sizeof(OldValue) : 0;
+  if (bytes.starts_with('\2')) return sizeof(OldValue);
+  if (!bytes.starts_with('\3')) return 0;
+  const std::uint8_t flags = bytes.size() < 2 ? 0 : bytes[1];
+  return sizeof(OldHead) + ((flags & kHasReservation) != 0 ? sizeof(OldName) : 0) +
+         ((flags & kHasErasure) != 0 ? sizeof(WallTime) : 0) +
+         (flags & kCountOfPlaces) * sizeof(OldPlace);
 }
 
-// The earliest that it can have been made. An epoch of 0.4.0 is its ticket's time. Those before
-// 2008 were counted, or made up by a restore above 2^33: they give only the order within a day.
+template <typename Part>
+Part take(std::string_view& bytes) {
+  Part part;
+  std::memcpy(&part, bytes.data(), sizeof part);
+  bytes.remove_prefix(sizeof part);
+  return part;
+}
+
+// Requires as many bytes as `old_size` says.
+std::optional<OldList> list_of_format_3(std::string_view bytes) {
+  const auto [format, flags, name, day] = take<OldHead>(bytes);
+  if ((flags & ~(kHasReservation | kHasErasure)) > int{kMostPlaces}) return std::nullopt;
+  OldList list{.name = {name.generation.value(), name.counter.value(), name.author.value()},
+               .day = day.value()};
+  if ((flags & kHasReservation) != 0) take<OldName>(bytes);
+  if ((flags & kHasErasure) != 0) list.erased = take<big_uint64_buf_t>(bytes).value();
+  while (!bytes.empty()) {
+    const auto [viewing, sequence, frame, time, client] = take<OldPlace>(bytes);
+    list.places.push_back(
+        {viewing.value(), sequence.value(), frame.value(), time.value(), client.value()});
+  }
+  return list;
+}
+
+// Epochs before 2008 were counted, and told no time.
+bool is_time(std::uint64_t epoch) { return day_of_epoch(epoch) >= 14'000; }
+
+// An erasure covered the lists whose names were lower than its own. This one number keeps that
+// order: first what was restored, which had its epoch as the counter, then counted generations, and
+// then those that are times.
+WallTime generation_of(const ListName& name) {
+  constexpr std::uint64_t kBand = std::uint64_t{1} << 48;
+  if (is_time(name.generation)) return name.generation;
+  if (name.generation != 0) return 2 * kBand + std::min(name.generation, 2 * kBand);
+  return is_time(name.counter) ? kBand + std::min(name.counter / 16, kBand)
+                               : std::min(name.counter, kBand);
+}
+
+PositionRecord record_of(OldList list, bool is_erasure) {
+  const WallTime generation = generation_of(list.name);
+  PositionRecord record{.erased = list.erased, .day = list.day};
+  if (is_erasure) {
+    record.generation = generation;
+    return record;
+  }
+  record.origin = {generation, list.name.counter, list.name.author};
+  const auto is_restored = [](const Place& place) { return place.client >= kFirstRestoredClient; };
+  const bool all_restored = std::ranges::all_of(list.places, is_restored);
+  for (std::size_t index = 0; index < list.places.size(); ++index) {
+    Place& row = list.places[index];
+    row.rank = std::max<std::uint64_t>(index == 0 ? row.time : 0, kMostPlaces - index);
+    row.generation = generation;
+    row.restored = index == 0 ? all_restored : is_restored(row);  // The first stays first.
+    row.migrated = true;
+    if (index == 0 && row.frame != kNoPosition) record.migrated_frame = row.frame;
+    record.rows.push_back(std::move(row));
+  }
+  return merged(record, PositionRecord());
+}
+
+// The earliest that it can have been made. An epoch of 0.4.0 is its ticket's time. Earlier ones
+// were counted, or made up by a restore above 2^33: they give only the order within a day.
 WallTime time_of(const OldValue& old, bool after_restored_ones) {
-  if (day_of_epoch(old.epoch.value()) >= 14'000) return old.epoch.value();
+  if (is_time(old.epoch.value())) return old.epoch.value();
   if (old.day.value() == 0) return 0;
   constexpr std::uint64_t kTicks = 1 << 26;
   return epoch_of_day(old.day.value()) + (after_restored_ones ? kTicks : 0) +
          std::min(old.epoch.value() % (std::uint64_t{1} << 33), kTicks - 1);
 }
 
-PositionRecord record_of(const OldValue& old, bool is_erasure) {
-  PositionRecord record{.day = old.day.value()};
-  if (old.origin == kNoSave) return record;
+OldList list_of(const OldValue& old, bool is_erasure) {
+  OldList list{.day = old.day.value()};
+  if (old.origin == kNoSave) return list;
   const bool live = old.origin == kLive;
   const std::uint64_t epoch = old.epoch.value();
   if (is_erasure) {
-    record.erased = time_of(old, true);
+    list.erased = time_of(old, true);
   } else if (old.frame.value() != kNoPosition) {
-    record.places = {{old.viewing.value(), old.sequence.value(), old.frame.value(),
-                      time_of(old, live), live ? 0 : kRestoredClient}};
+    list.places = {{old.viewing.value(), old.sequence.value(), old.frame.value(),
+                    time_of(old, live), live ? 0 : kUnknownRestoredClient}};
   }
   // Of one epoch, a place outranked a record without one, and that an erasure.
-  const std::uint32_t rank = is_erasure ? 0 : 1 + record.places.size();
-  record.revision = record.reserved =
-      live ? Revision{epoch + 1, 0, rank} : Revision{0, epoch, rank};
-  return record;
+  const std::uint32_t rank = is_erasure ? 0 : 1 + list.places.size();
+  list.name = live ? ListName{epoch + 1, 0, rank} : ListName{0, epoch, rank};
+  return list;
 }
 
 // A proposal was live and a choice restored. 0.3.1 ranked its claims by ~seconds.
@@ -73,11 +170,24 @@ Fact first_issuer_of(const OldValue& old) {
   return fact;
 }
 
+// Format 3 kept a fact about each place that had left its list, under a hash of the viewing.
+std::optional<Value> unless_note(std::string_view key, std::optional<Value> value) {
+  const bool is_note = value && is_key(key) && lecture_of(key) == kNoLecture &&
+                       student_of(key) != kSourceOfBackup.student;
+  if (is_note) return kAbsent;
+  return value;
+}
+
 }  // namespace
 
 std::optional<Value> upgraded_value(std::string_view key, std::string_view bytes) {
-  if (old_size(bytes) == 0) return parse_value(bytes);
+  if (old_size(bytes) == 0) return unless_note(key, parse_value(bytes));
   if (bytes.size() != old_size(bytes) || !is_key(key)) return std::nullopt;
+  if (bytes.starts_with('\3')) {
+    std::optional<OldList> list = list_of_format_3(bytes);
+    if (!list) return std::nullopt;
+    return encode_value(record_of(*std::move(list), lecture_of(key) == kErasures));
+  }
   OldValue old{.origin = kLive};
   std::memcpy(&old, bytes.data(), bytes.size());
   if (old.origin > kLive) return std::nullopt;
@@ -90,7 +200,7 @@ std::optional<Value> upgraded_value(std::string_view key, std::string_view bytes
   // An erasure's student is a slot and a hash. Its copies in other shards had a second slot.
   const bool is_erasure = lecture_of(key) == kErasures;
   if (lecture_of(key) == kNoLecture || (is_erasure && student.size() != 2 + 16)) return kAbsent;
-  return encode_value(record_of(old, is_erasure));
+  return encode_value(record_of(list_of(old, is_erasure), is_erasure));
 }
 
 std::optional<std::string> upgraded_entries(std::string_view packed) {
@@ -104,7 +214,8 @@ std::optional<std::string> upgraded_entries(std::string_view packed) {
     packed.remove_prefix(2 + key_bytes);
     const std::string_view old = packed.substr(0, old_size(packed));
     packed.remove_prefix(old.size());
-    const std::optional<Value> value = old.empty() ? take_value(packed) : upgraded_value(key, old);
+    const std::optional<Value> value =
+        old.empty() ? unless_note(key, take_value(packed)) : upgraded_value(key, old);
     if (!value || !is_key(key)) return std::nullopt;
     if (*value != kAbsent) append_entry(entries, key, *value);
   }

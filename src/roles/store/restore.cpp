@@ -2,11 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <span>
-
-#include "base/core/random.h"
 #include "protocol/positions/clock_epoch.h"
-#include "protocol/positions/revise.h"
+#include "roles/store/restored_rows.h"
 #include "roles/store/sign_in_records.h"
 
 namespace convoy::store {
@@ -14,72 +11,20 @@ namespace {
 
 using Result = PositionStore::Result;
 
-bool lists(const Places& places, const Place& place) {
-  return std::ranges::count(places, place.viewing, &Place::viewing) > 0;
-}
-
-// Each list keeps its order. Between them live places come first, and then later ones.
-std::vector<Place> interleaved(std::span<const Place> preferred, std::span<const Place> other) {
-  const auto rank = [](std::span<const Place> list) {
-    return std::tuple(!list.empty(), std::ranges::any_of(list, is_live),
-                      list.empty() ? 0 : list.front().time);
-  };
-  std::vector<Place> all;
-  while (!preferred.empty() || !other.empty()) {
-    std::span<const Place>& list = rank(other) > rank(preferred) ? other : preferred;
-    const Place& next = list.front();
-    list = list.subspan(1);
-    const auto same = std::ranges::find(all, next.viewing, &Place::viewing);
-    if (same == all.end()) {
-      all.push_back(next);
-    } else if (next.sequence > same->sequence) {
-      *same = {next.viewing, next.sequence, next.frame, next.time, same->client};
-    }
-  }
-  return all;
-}
-
-// Only a first place that the store lacks shows that it has lost any. Otherwise the backup's may be
-// ones that the student has gone on from, so they push out no live place. If it has lost some, it
-// is its own that the student may have gone on from, unless the backup has them too.
-Places trimmed(std::vector<Place> all, const Places& stored, const Places& backed_up) {
-  const auto stays = [&](const Place& place) {
-    return lists(stored, place) &&
-           (lists(stored, all.front()) ? is_live(place) : lists(backed_up, place));
-  };
-  while (all.size() > kMostPlaces)
-    all.erase(std::prev(std::find_if_not(all.rbegin(), all.rend(), stays).base()));
-  return with_room(std::move(all));
-}
-
-WallTime time_in(const Erasures& erasures, const StudentId& student) {
-  const auto found = erasures.find(erasure_key(student).student);
+WallTime time_of_hash(const Erasures& erasures, const StudentId& hash) {
+  const auto found = erasures.find(hash);
   return found == erasures.end() ? 0 : found->second;
 }
 
-std::vector<Place> worth_keeping(bool own, const PositionRecord& stored,
-                                 const PositionRecord& backed_up) {
-  const bool later = own && backed_up.revision > stored.revision;
-  Places preferred = (later ? backed_up : stored).shown();
-  const Places other = (later ? stored : backed_up).shown();
-  // Within one generation nothing was lost, so a later list has left out only what it replaced.
-  // But clocks that are behind begin no generation, and then its first place is not the later one.
-  const bool one_history = own && stored.revision.generation == backed_up.revision.generation &&
-                           stored.revision.generation != 0 && stored.revision > backed_up.revision;
-  if (one_history && !preferred.empty() && !other.empty() && preferred[0].time >= other[0].time)
-    return {preferred.begin(), preferred.end()};
-  return interleaved({preferred.data(), preferred.size()}, {other.data(), other.size()});
-}
-
-Places joined(bool own, const PositionRecord& stored, const PositionRecord& backed_up) {
-  return trimmed(worth_keeping(own, stored, backed_up), stored.shown(), backed_up.shown());
+WallTime time_in(const Erasures& erasures, const StudentId& student) {
+  return erasures.empty() ? 0 : time_of_hash(erasures, erasure_key(student).student);
 }
 
 struct Restorer {
   Session& session;
   Ledger& ledger;
   const BackupSummary& backup;
-  Random random;
+  RestoreConsent consent;
   Naming naming;         // The store's.
   bool renames = false;  // The store and the backup give the plain ids to different issuers.
   FirstIssuer source;    // If it renames.
@@ -92,115 +37,97 @@ struct Restorer {
   std::uint64_t expired = 0;
   WallTime began = 0;
   std::uint64_t deleted = 0;
-  std::set<StudentId> in_doubt;
+  std::set<StudentId> erased_in_future;
+  std::set<StudentId> undecided;
   std::uint64_t unfit = 0;
   std::string names_of_unfit;
 
-  // When the student was last erased, as far as that proves this store's own saves to be covered.
-  // An earlier store's erasure covers none of them, and one that is dated after `now` had a clock
-  // that cannot be compared with theirs.
-  WallTime erased_here(const StudentId& student, WallTime now) const {
-    return ledger.erased_at(student, naming, [&](const Ledger::Line& line) {
+  // The erasures that may cover this store's own saves. An earlier store's covers none of them, and
+  // one that is dated after `now` had a clock that cannot be compared with theirs.
+  Ledger::Filter made_here(WallTime now) const {
+    return [this, now](const Ledger::Line& line) {
       return (line.time <= now || line.store == 0) &&
              !ledger.precedes(line, session.layout().store);
+    };
+  }
+
+  // By the order of the ledger's lines, which no clock changes. 0 if that shows none.
+  WallTime erased_after_backup(const StudentId& student) const {
+    if (!ledger.covers(backup.store.value_or(0), backup.ledger_since)) return 0;
+    return ledger.erased_at(student, backup.first_issuer, [&](const Ledger::Line& line) {
+      return line.store != 0 && line.number > backup.ledger_lines.value_or(ledger.lines());
     });
   }
 
+  // Whether the backup has that save, and the student was erased after the backup.
+  bool is_proven_erased(const PositionKey& key, const Place& row) const {
+    const auto found = backup.records_of_erased.find(key);
+    if (!own || found == backup.records_of_erased.end()) return false;
+    const Place* copy = found->second.row_of(row.viewing);
+    return copy != nullptr && copy->sequence >= row.sequence &&
+           erased_after_backup(key.student) > found->second.erased;
+  }
+
+  // What is to become of one student's records, in a store that lacks their erasure.
+  struct Mending {
+    WallTime generation = 0;  // Above that of all that must go.
+    std::map<PositionKey, PositionRecord> spared;
+    std::uint64_t deleted = 0;
+    std::optional<StudentId> needs_clocks;  // The student, if times alone condemn a live save.
+  };
+
   // An erasure that only another store's backup knows of deletes no live save.
-  Places spared(const StudentId& student, const PositionRecord& stored) const {
-    const WallTime any = erased_here(student, began);
-    const WallTime restored =
-        std::max(ledger.erased_at(student, naming), time_in(backup.erasures, student));
-    Places left;
-    for (Place place : stored.shown()) {
-      const WallTime erased = is_live(place) ? any : restored;
-      if (erased != 0 && place.time <= erased) continue;
-      place.time =
-          std::max(place.time, restored + 1);  // As is every place that outlives an erasure.
-      left.push_back(place);
+  void plan(Mending& mending, const PositionKey& key, const PositionRecord& stored) {
+    const WallTime here = ledger.erased_at(key.student, naming, made_here(began));
+    const WallTime anywhere =
+        std::max(ledger.erased_at(key.student, naming), time_in(backup.erasures, key.student));
+    PositionRecord left = stored;
+    remove_rows(left, [&](const Place& row) {
+      if (is_proven_erased(key, row)) return true;
+      const WallTime time = row.restored ? anywhere : here;
+      const bool covered = time != 0 && row.time <= time;
+      if (covered && !row.restored && row.frame != kNoPosition) mending.needs_clocks = key.student;
+      return covered;
+    });
+    for (const Place& row : stored.rows) {
+      if (left.row_of(row.viewing) == nullptr)
+        mending.generation = std::max(mending.generation, row.generation + 1);
     }
-    return left;
+    for (const PlaceMark& mark : stored.marks) {
+      if (left.mark_of(mark.viewing) == nullptr)
+        mending.generation = std::max(mending.generation, mark.generation + 1);
+    }
+    if (left != stored) {
+      mending.generation =
+          std::max(mending.generation, std::max(stored.generation, stored.origin.generation) + 1);
+    }
+    for (const Place& place : stored.shown())
+      mending.deleted += left.row_of(place.viewing) == nullptr ? 1 : 0;
+    if (left.rows.empty()) return;
+    if (ledger.erased_at(key.student, naming, made_here(kLatestEpoch)) > here)
+      erased_in_future.insert(without_prefix(key.student));
+    mending.spared.emplace(key, std::move(left));
   }
 
-  // Blanks the places that an erasure at that time covers. True if it leaves none. No place counts
-  // as saved after `saved_by`, unless that is 0.
-  static bool apply_erasure(PositionRecord& backed_up, WallTime erased, WallTime saved_by) {
-    for (Place& place : backed_up.places) {
-      const WallTime saved = saved_by == 0 ? place.time : std::min(place.time, saved_by);
-      if (erased > backed_up.erased && saved <= erased) place.frame = kNoPosition;
-    }
-    return erased != 0 && !backed_up.place();
+  // The least generation that shuts out what this store's old disks may hold. A higher one could
+  // delete a first save that is made meanwhile, or later.
+  WallTime least_generation(const StudentId& hash, const Erasures& made_in_this_store) const {
+    const WallTime time = time_of_hash(made_in_this_store, hash);
+    const WallTime original = own ? time_of_hash(backup.generations, hash) : 0;
+    return std::max<WallTime>({1, time <= began ? time : 0, original <= began ? original : 0});
   }
 
-  // The same for the ledger's erasures. It goes by their times only where its order tells nothing.
-  bool apply_ledger(const StudentId& student, PositionRecord& backed_up) const {
-    const WallTime latest = ledger.erased_at(student, backup.first_issuer);
-    if (latest == 0) return false;
-    const std::uint64_t store = backup.store.value_or(0);
-    if (!ledger.covers(store, backup.ledger_since))
-      return apply_erasure(backed_up, latest, backup.began);
-    const WallTime after_backup =
-        ledger.erased_at(student, backup.first_issuer, [&](const Ledger::Line& line) {
-          return line.store != 0 && line.number > backup.ledger_lines.value_or(ledger.lines());
-        });
-    const WallTime since_its_store =
-        ledger.erased_at(student, backup.first_issuer,
-                         [&](const Ledger::Line& line) { return !ledger.precedes(line, store); });
-    apply_erasure(backed_up, after_backup, after_backup);
-    apply_erasure(backed_up, since_its_store, backup.began);
-    // Earlier stores' erasures cover only what was restored into that one.
-    const Places before = backed_up.places;
-    apply_erasure(backed_up, latest, backup.began);
-    for (std::size_t index = 0; index < before.size(); ++index) {
-      Place& place = backed_up.places[index];
-      if (is_live(place)) place.frame = before[index].frame;
-      place.time = std::max(place.time, latest + 1);
-    }
-    backed_up.erased = std::max(backed_up.erased, latest);
-    return !backed_up.place();
-  }
-
-  Task<Result> revise_until_done(Revising& task) {
-    Result result;
-    while (!result.quorum) {
-      task.author = static_cast<std::uint32_t>(random());
-      result = co_await called_back<Result>(session.now, [&](auto done) {
-        task.done = done;
-        revise(session.now, session, task);
-      });
-    }
-    co_return result;
-  }
-
-  // Takes the erased places out of a record. To `renew` is to revise any that has a place to spare.
-  Task<> spare(bool renew, const Entry& entry) {
-    Revising task{.key = decode_key(entry.key)};
-    const Result stored = co_await session.ask(task.key);
-    const PositionRecord held = stored.record.value_or(PositionRecord());
-    const Places left = spared(task.key.student, held);
-    if (renew) {
-      const StudentId& student = task.key.student;
-      deleted += held.shown().size() - left.size();
-      if (!left.empty() && erased_here(student, kLatestEpoch) > erased_here(student, began))
-        in_doubt.insert(without_prefix(student));
-    }
-    if (renew ? left.empty() : left == held.shown()) co_return;
-    task.edit = [&](Time, const auto& record) { return spared(task.key.student, record); };
-    task.day = held.day;
-    co_await revise_until_done(task);
-  }
-
-  // Before any position, so that none of an erased student's is ever shown. An erasure deletes
-  // whole records of earlier generations, so those with a later save first get a new one. So does a
-  // list that a viewing makes meanwhile, which is why they are all read again afterwards.
+  // Before any position, so that none of an erased student's is ever shown. An erasure deletes the
+  // rows of earlier generations, so those that it must spare are first given its own.
   Task<> mend_erasures() {
     began = session.clock(session.now, {});
-    std::string erased_students_records;
+    std::map<PositionKey, PositionRecord> records;
     const auto take = [&](const std::string& entries) {
       for (const auto& [key, value] : unpack_trusted(entries)) {
         const StudentId student(student_of(key));
-        if (ledger.erased_at(student, naming) != 0 || time_in(backup.erasures, student) != 0)
-          append_entry(erased_students_records, key, value);
+        if (ledger.erased_at(student, naming) == 0 && time_in(backup.erasures, student) == 0)
+          continue;
+        if (auto record = decode_value(value)) records.emplace(decode_key(key), *std::move(record));
       }
     };
     const Scan found = co_await scan_store(session, ledger, take);
@@ -210,38 +137,76 @@ struct Restorer {
         {first_day, first_day, static_cast<Day>(day_of_epoch(session.clock(session.now, {})))});
     Erasures wanted = ledger.erasures_under(naming);
     for (const auto& [hash, time] : backup.erasures) wanted[hash] = std::max(wanted[hash], time);
-    Erasures generations;
-    std::string to_spare;
-    for (const auto& [key, value] : unpack_trusted(erased_students_records)) {
-      const StudentId student(student_of(key));
-      const StudentId hash = erasure_key(student).student;
-      wanted[hash] = std::max(wanted[hash], ledger.erased_at(student, naming));
-      const std::optional<PositionRecord> record = decode_value(value);
-      if (!record || time_in(found.erasures, student) >= wanted[hash]) continue;
-      append_entry(to_spare, key, value);
-      if (spared(student, *record).empty())
-        generations[hash] = std::max(generations[hash], record->reserved.generation + 1);
+    std::map<StudentId, Mending> mendings;
+    for (const auto& [key, record] : records) {
+      const StudentId hash = erasure_key(key.student).student;
+      wanted[hash] = std::max(wanted[hash], ledger.erased_at(key.student, naming));
+      if (time_of_hash(found.erasures, hash) < wanted[hash]) plan(mendings[hash], key, record);
     }
+    const Erasures made_in_this_store = ledger.erasures_under(naming, made_here(began));
+    std::string spared;
     std::string lacking;
     for (const auto& [hash, time] : wanted) {
       if (found.erasures.contains(hash) && found.erasures.at(hash) >= time) continue;
-      const WallTime clock = session.clock(session.now, {hash, 0});
-      PositionRecord erasure =
-          erasure_at(std::min(std::max(std::min(time, began), generations[hash]), clock - 1));
-      erasure.erased = time;
-      append_entry(lacking, encode_key({hash, kErasures}), encode_value(erasure));
+      Mending& mending = mendings[hash];
+      if (mending.needs_clocks && !consent.trust_clocks) {
+        undecided.insert(without_prefix(*mending.needs_clocks));
+        continue;
+      }
+      const WallTime generation =
+          std::max(mending.generation, least_generation(hash, made_in_this_store));
+      for (auto& [key, record] : mending.spared) {
+        record.generation = std::max(record.generation, generation);
+        for (Place& row : record.rows) row.generation = std::max(row.generation, generation);
+        for (PlaceMark& mark : record.marks)
+          mark.generation = std::max(mark.generation, generation);
+        append_entry(spared, encode_key(key), encode_value(record));
+      }
+      deleted += mending.deleted;
+      append_entry(lacking, encode_key({hash, kErasures}),
+                   encode_value(PositionRecord{.generation = generation, .erased = time}));
     }
     session.set_activity("writing erasures to a quorum of each shard");
-    co_await for_each_entry(session, to_spare, std::bind_front(&Restorer::spare, this, true));
+    co_await write_entries(session, spared);
     co_await write_entries(session, lacking);
-    co_await for_each_entry(session, to_spare, std::bind_front(&Restorer::spare, this, false));
+  }
+
+  // For an erasure at `time` that the record does not know of, and that only times can place. No
+  // row counts as saved after the backup began, if that is known.
+  void apply_by_times(const StudentId& student, PositionRecord& backed_up, WallTime time,
+                      bool only_restored = false) {
+    if (time <= backed_up.erased) return;
+    remove_rows(backed_up, [&](const Place& row) {
+      if (only_restored && !row.restored) return false;
+      if ((backup.began == 0 ? row.time : std::min(row.time, backup.began)) <= time) return true;
+      if (!consent.trust_clocks) undecided.insert(without_prefix(student));
+      return !consent.trust_clocks;
+    });
+  }
+
+  // True if the student was erased, and no place is left.
+  bool apply_ledger(const StudentId& student, PositionRecord& backed_up) {
+    const WallTime latest = ledger.erased_at(student, backup.first_issuer);
+    if (latest == 0) return false;
+    if (erased_after_backup(student) > backed_up.erased) return true;
+    const std::uint64_t store = backup.store.value_or(0);
+    if (ledger.covers(store, backup.ledger_since)) {
+      const auto since_its_store = [&](const Ledger::Line& line) {
+        return !ledger.precedes(line, store);
+      };
+      apply_by_times(student, backed_up,
+                     ledger.erased_at(student, backup.first_issuer, since_its_store));
+      // Earlier stores' erasures cover only what was restored into that one.
+      apply_by_times(student, backed_up, latest, /*only_restored=*/true);
+    } else {
+      apply_by_times(student, backed_up, latest);
+    }
+    backed_up.erased = std::max(backed_up.erased, latest);
+    return !backed_up.place();
   }
 
   Task<> restore(const Entry& entry) {
     PositionKey key = decode_key(entry.key);
-    // A note cannot follow its record to another name.
-    if (key.lecture == kNoLecture && key != kSourceOfBackup && !renames && decode_fact(entry.value))
-      return write_entry(session, entry);
     if (key.lecture >= kErasures || key == kLedgerOfStore || is_about_first_issuer(key.student))
       return {};
     if (decode_fact(entry.value)) return write_entry(session, entry);
@@ -249,69 +214,45 @@ struct Restorer {
     std::optional<PositionRecord> record =
         decode_value(backup.forgetting.kept(entry.key, entry.value));
     if (!record) return {};
-    for (Place& place : record->places) {
-      if (record->erased != 0) place.time = std::max(place.time, record->erased + 1);
-    }
     const bool had_place = record->place().has_value();
     const bool gone = apply_ledger(key.student, *record);
-    for (Place& place : record->places) {
-      if (!own) place.client = restored_client(place.client);
-    }
     if (!gone) record = decode_value(retention.kept(entry.key, encode_value(*record)));
     if (gone || !record) {
       (gone ? erased : expired) += had_place ? 1 : 0;
       return {};
     }
     if (renames) key.student = naming.value().translated(key.student, source);
-    return join(std::move(key), *record);
+    return join(std::move(key), *std::move(record));
   }
 
-  // The store's erasure is taken from each answer, as `erase` may run meanwhile.
+  // The store's erasure is taken from its answer, as `erase` may run meanwhile. One that comes
+  // between the read and the write has a higher generation than what is written.
   Task<> join(PositionKey key, PositionRecord backed_up) {
     Result stored = co_await session.ask(key);
-    const bool written = !stored.record;
-    if (written) {
-      // One write, which loses to any list that a viewing makes meanwhile.
-      // A backup that names no store may be this one's, and must outrank that store's old disks.
-      PositionRecord first{
-          .places = backed_up.places, .revision = backed_up.revision, .day = backed_up.day};
-      if (!own && backup.store)
-        first.revision = first.reserved = {0, 1, static_cast<std::uint32_t>(random())};
-      stored = co_await session.ask(key, first);
-    }
     const PositionRecord held = stored.record.value_or(PositionRecord());
-    if (const bool had_place = backed_up.place().has_value();
-        apply_erasure(backed_up, held.erased, backup.began)) {
+    const bool had_place = backed_up.place().has_value();
+    apply_by_times(key.student, backed_up, held.erased);
+    if (held.erased != 0 && !backed_up.place()) {
       erased += had_place ? 1 : 0;
       co_return;
     }
-    std::vector<Place> wanted = worth_keeping(own, held, backed_up);
-    const bool has_all = joined(own, held, backed_up) == held.shown();
-    if (stored.record && !(has_all && (written ? held.settled() : held.day >= backed_up.day))) {
-      const auto edit = [this, backed_up, &wanted](Time, const PositionRecord& record) mutable {
-        apply_erasure(backed_up, record.erased, backup.began);
-        // It may be called again on its own result, which has room for all that is left.
-        if (auto all = worth_keeping(own, record, backed_up); all.size() >= wanted.size())
-          wanted = std::move(all);
-        return joined(own, record, backed_up);
-      };
-      Revising task{
-          .key = key, .edit = edit, .known = stored, .day = std::max(held.day, backed_up.day)};
-      stored = co_await revise_until_done(task);
-    }
+    using enum BackupSource;
+    const RestoredRows rows = restored_rows(held, backed_up,
+                                            own            ? kThisStore
+                                            : backup.store ? kAnotherStore
+                                                           : kUnknown,
+                                            began);
+    if (!stored.record || rows.record != held) stored = co_await session.ask(key, rows.record);
     const PositionRecord result = stored.record.value_or(PositionRecord());
-    count(backed_up, result);
-    if (wanted.size() > kMostPlaces) name_unfit(key, wanted, result.shown());
-  }
-
-  void name_unfit(const PositionKey& key, const std::vector<Place>& wanted, const Places& kept) {
-    std::vector<Frame> frames;
-    for (const Place& place : wanted) {
-      if (!lists(kept, place)) frames.push_back(place.frame);
+    if (result.generation > held.generation && !result.place()) {
+      erased += had_place ? 1 : 0;
+      co_return;
     }
-    unfit += frames.size();
+    count(backed_up, result);
+    if (rows.unfit.empty()) co_return;
+    unfit += rows.unfit.size();
     names_of_unfit += fmt::format("\n  {}, lecture {}: frame {}", without_prefix(key.student),
-                                  key.lecture, fmt::join(frames, ", frame "));
+                                  key.lecture, fmt::join(rows.unfit, ", frame "));
   }
 
   void count(const PositionRecord& backed_up, const PositionRecord& stored) {
@@ -347,11 +288,11 @@ struct Restorer {
     if (deleted > 0)
       text +=
           fmt::format("\ndeleted {} places from the store, as their students were erased", deleted);
-    if (!in_doubt.empty()) {
+    if (!erased_in_future.empty()) {
       text += fmt::format(
           "\nkept the store's places of these students, whose erasures are dated in the future. "
           "Erase again any who has not come back since: {}",
-          fmt::join(in_doubt, ", "));
+          fmt::join(erased_in_future, ", "));
     }
     return text + '\n' + ledger.describe();
   }
@@ -362,9 +303,16 @@ struct Restorer {
 void BackupSummary::add(std::string_view entries) {
   for (const Entry& entry : unpack_trusted(entries)) {
     Findings::add(entry);
-    if (is_erasure(entry.key)) forgetting.note_erasure(entry.key, entry.value);
+    const StudentId student(student_of(entry.key));
+    if (is_erasure(entry.key)) {
+      forgetting.note_erasure(entry.key, entry.value);
+      generations[student] = decode_value(entry.value).value_or(PositionRecord()).generation;
+    } else if (time_in(in_ledger, student) != 0) {
+      if (auto record = decode_value(entry.value))
+        records_of_erased.emplace(decode_key(entry.key), *std::move(record));
+    }
     std::optional<Fact> fact = decode_fact(entry.value);
-    if (student_of(entry.key) != kSourceOfBackup.student || !fact) continue;
+    if (student != kSourceOfBackup.student || !fact) continue;
     store = fact->entries[kSourceStore];
     began = fact->entries[kSourceTime];
     if (fact->entries.contains(kSourceLedgerLines))
@@ -373,9 +321,9 @@ void BackupSummary::add(std::string_view entries) {
 }
 
 Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
-                         std::function<std::optional<std::string>()> next, std::uint32_t seed,
-                         bool without_ledger) {
-  if (!without_ledger && !(backup.store && ledger.covers(*backup.store, backup.ledger_since))) {
+                         std::function<std::optional<std::string>()> next, RestoreConsent consent) {
+  if (!consent.without_ledger &&
+      !(backup.store && ledger.covers(*backup.store, backup.ledger_since))) {
     const std::string why =
         !backup.store
             ? "it does not name its store, being from before 0.4.0 or a disk that was set aside"
@@ -389,7 +337,7 @@ Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
                     "--without-ledger, and then erase those students again",
                     why));
   }
-  Restorer job{session, ledger, backup, Random(seed)};
+  Restorer job{session, ledger, backup, consent};
   job.naming = co_await spread_first_issuer(session, backup.first_issuer);
   if (job.naming && backup.first_issuer && job.naming->id != backup.first_issuer->id) {
     job.source = *backup.first_issuer;
@@ -411,7 +359,13 @@ Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
     co_await std::exchange(page, for_each_entry(session, std::move(*entries), step));
   }
   co_await page;
-  co_return job.report();
+  if (job.undecided.empty()) co_return job.report();
+  throw std::runtime_error(fmt::format(
+      "{}\nbut only the clocks can tell whether these students saved before or after their "
+      "erasure: {}\nWhat the store has of them stays, and those places of the backup are left out. "
+      "If the clocks were right, run this again with --trust-clocks. Otherwise erase again any who "
+      "has not come back since",
+      job.report(), fmt::join(job.undecided, ", ")));
 }
 
 }  // namespace convoy::store

@@ -9,6 +9,9 @@ struct BackupSummary : Findings {
   // Takes checked, packed entries.
   void add(std::string_view entries);
 
+  Erasures in_ledger;  // Set it first. It keeps the records of these students.
+  std::map<PositionKey, PositionRecord> records_of_erased;
+  Erasures generations;                // Of its own erasures.
   std::optional<std::uint64_t> store;  // Its source's identity, if it says.
   WallTime began = 0;
   std::optional<std::size_t> ledger_lines;  // When it began, if it says.
@@ -17,11 +20,17 @@ struct BackupSummary : Findings {
   Forgetting forgetting;
 };
 
+// The operator's word, where nothing else can tell.
+struct RestoreConsent {
+  bool without_ledger = false;  // The ledger need not cover the backup.
+  bool trust_clocks = false;    // Times may say whether a save came before an erasure.
+};
+
 // Writes a backup's positions into a store of any layout, beside those that are there.
-// docs/backups.md gives the rules. `next` gives checked, packed entries, or nothing at the end. It
-// refuses a ledger that does not cover the backup unless `without_ledger` is set.
+// docs/backups.md gives the rules. `next` gives checked, packed entries, or nothing at the end.
+// Where only times could decide about an erasure, it does all the rest, and then fails with the
+// names.
 Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
-                         std::function<std::optional<std::string>()> next, std::uint32_t seed,
-                         bool without_ledger);
+                         std::function<std::optional<std::string>()> next, RestoreConsent consent);
 
 }  // namespace convoy::store

@@ -22,10 +22,31 @@ Json text_of(WallTime time) {
   return seconds == 0 ? Json() : Json(fmt::format("{:%FT%TZ}", fmt::gmtime(seconds)));
 }
 
-Json row_of(const Place& place) {
-  return {{"frame", place.frame},
-          {"seconds", place.frame / double{kFramesPerSecond}},
-          {"time", text_of(place.time)}};
+Json place_of(Frame frame, WallTime time) {
+  return {{"frame", frame}, {"seconds", frame / double{kFramesPerSecond}}, {"time", text_of(time)}};
+}
+
+Json describe(LectureId lecture, const PositionRecord& record) {
+  Json all{{"lecture", lecture}};
+  const Places offered = record.shown();
+  if (!offered.empty()) all.update(place_of(offered.front().frame, offered.front().time));
+  all["day"] = date_of(record.day);
+  for (std::size_t i = 1; i < offered.size(); ++i)
+    all["others"].push_back(place_of(offered[i].frame, offered[i].time));
+  for (const Place& row : record.rows) {
+    if (row.frame != kNoPosition && std::ranges::count(offered, row.viewing, &Place::viewing) == 0)
+      all["not_offered"].push_back(place_of(row.frame, row.time));
+  }
+  for (const PlaceMark& mark : record.marks) {
+    const Place* row = record.row_of(mark.viewing);
+    if (mark.frame != kNoPosition && (row == nullptr || row->frame != mark.frame))
+      all["not_offered"].push_back(place_of(mark.frame, mark.time));
+  }
+  for (const PlayedRun& run : record.progress.runs)
+    all["played"].push_back(Json::array({run.first, run.end}));
+  if (record.progress.watched) all["watched"] = true;
+  if (record.migrated_frame != 0) all["frame_at_upgrade"] = record.migrated_frame;
+  return all;
 }
 
 std::set<StudentId> ids_of(const Student& student) {
@@ -96,11 +117,7 @@ Session::Command export_student(Session& session, Student student, std::uint64_t
               {"positions", Json::array()},
               {"opened", Json::array()}};
   for (const auto& [key, record] : held.records) {
-    Json row{{"lecture", key.lecture}};
-    const Places places = record.shown();
-    if (!places.empty()) row.update(row_of(places.front()));
-    row["day"] = date_of(record.day);
-    for (std::size_t i = 1; i < places.size(); ++i) row["others"].push_back(row_of(places[i]));
+    Json row = describe(key.lecture, record);
     if (key.student != student.stored_id) row["unused"] = true;
     report[record.place() ? "positions" : "opened"].push_back(row);
   }
@@ -126,8 +143,7 @@ Session::Command erase_student(Session& session, Student student, Ledger& ledger
     WallTime latest = time;
     for (const auto& [key, record] : held.records) {
       if (record.place()) erased.insert(key);
-      latest = std::max({latest, record.reserved.generation, record.erased});
-      for (const Place& place : record.places) latest = std::max(latest, place.time);
+      latest = std::max(latest, record.latest());
     }
     std::string entries;
     for (const StudentId& id : ids_of(student)) {

@@ -52,7 +52,7 @@ inline PositionKey key(std::size_t number) {
 }
 
 inline PositionRecord record(std::uint64_t sequence, std::size_t position = 100) {
-  return {{{.viewing = 9, .sequence = sequence, .frame = static_cast<Frame>(position)}}, {1, 1}};
+  return {{{.viewing = 9, .sequence = sequence, .frame = static_cast<Frame>(position)}}};
 }
 
 }  // namespace convoy::testing

@@ -7,7 +7,6 @@
 
 #include "protocol/positions/clock_epoch.h"
 #include "protocol/positions/old_formats.h"
-#include "protocol/positions/revise.h"
 #include "roles/store/backup.h"
 #include "roles/store/cluster.h"
 #include "roles/store/operator.h"
@@ -96,30 +95,36 @@ class OperatedStore : public StoreCluster {
   }
   Outcome try_to_restore(const Pages& pages, bool without_ledger = false,
                          std::optional<store::IssuerId> configured = {}) {
-    store::BackupSummary summary{.preferred_issuer = configured};
+    store::BackupSummary summary{.in_ledger = ledger().erasures_under({}),
+                                 .preferred_issuer = configured};
     for (const std::string& page : pages) summary.add(page);
     const auto next = [&, page = pages.begin()]() mutable {
       return page == pages.end() ? std::nullopt : std::optional(*page++);
     };
     store::Ledger file = ledger();
-    return attempt<store::restore>(file, summary, next, world.random()(), without_ledger);
+    return attempt<store::restore>(file, summary, next,
+                                   store::RestoreConsent{without_ledger, trusts_clocks});
   }
 
   // As an edge saves for a new viewing, whose id is its frame here. It continues from the first
   // place, which it replaces, or else it keeps that.
-  void play(Frame frame, const PositionKey& key = {"ada", 7}, bool continues = true) {
-    const auto time = [&] { return client.agreed_epoch(client_host.now(), key, clock()); };
-    const auto edit = [&](Time, const PositionRecord& record) {
-      const Places stored = record.shown();
-      const WallTime earlier = std::max(record.erased, stored.empty() ? 0 : stored.front().time);
-      std::vector<Place> places{{frame, 1, frame, std::max(time(), earlier + 1)}};
-      places.insert(places.end(), stored.begin() + (continues && !stored.empty() ? 1 : 0),
-                    stored.end());
-      return with_room(places);
-    };
-    const auto done = [](Time, const Result& result) { EXPECT_TRUE(result.quorum); };
-    const Result known = read(key);
-    await([&](Time now) { revise(now, client, {key, frame, edit, done, known, time()}); });
+  void play(Frame frame, const PositionKey& key = {"ada", 7}, bool continues = true,
+            std::uint32_t browser = 0) {
+    const PositionRecord known = read(key).record.value_or(PositionRecord());
+    const WallTime time = client.agreed_epoch(client_host.now(), key, clock());
+    // Its ticket gives it the erasure's generation, and a stamp after the first place's time.
+    const Place* first = known.first();
+    const Result result = write(
+        key, PlaceUpdate{.place = {.viewing = frame,
+                                   .sequence = 1,
+                                   .frame = frame,
+                                   .time = time,
+                                   .client = browser,
+                                   .generation = std::max(time, known.generation)},
+                         .played_after = std::max(time, first == nullptr ? 1 : first->time + 1),
+                         .claim = true,
+                         .from = continues ? known.place() : std::nullopt});
+    EXPECT_TRUE(result.quorum);
   }
   std::optional<Frame> place(const PositionKey& key = {"ada", 7}) {
     const Result result = read(key);
@@ -158,6 +163,7 @@ class OperatedStore : public StoreCluster {
   }
   std::string ledger_text;
   bool ledger_is_full = false;
+  bool trusts_clocks = false;  // In a restore.
 
  private:
   static std::string succeeded(const Outcome& outcome) {
