@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Cost:** [look-up-removes-watched](look-up-removes-watched.md) is open again
+**Cost:** [look-up-removes-watched](look-up-removes-watched.md) was open again, until saves named what was played
 
 Found by an independent tester (a model). A student followed a link into the last 2%, and later began the lecture by another link. Continue watching left it out.
 

@@ -1,18 +1,17 @@
 # A look at one moment takes "Watched" from a finished lecture
 
-**State:** partly fixed
+**State:** fixed
 
-**Cost:** `viewing` in the answer of `/places`
+**Cost:** `played` and `runs` in each save
 
 Found by an independent tester (a model). After a second at a search's result, the lecture is under Continue watching.
 
-**Cause.** The course's page goes by the latest place, which is also where the player goes on.
+**Cause.** The course's page went by the latest place, which is also where the player goes on.
 
 **First attempt.** Counting a lecture as watched if any kept place is at its end was tried and undone, as it hid real progress ([one](look-at-end-marks-watched.md), [two](watched-again-stays-watched.md)). All three histories leave the same record: a latest place in the middle, and an older one at the end. To tell them apart, a place must also store how much its viewing has played.
 
-[The notes of replaced places](retried-pause-revives-place.md) do not help, as a look replaces nothing. A place has no spare bytes, and 0.5.0 refuses a longer one, so an upgrade could not roll.
-A viewing's id could carry the moment at which a link began it. That was not built.
+**Second attempt.** The course's page remembered each viewing that a link began in a watched lecture. That helped in one browser only, and not when the card itself was pressed.
 
-**Fix in one browser.** The course's page remembers each viewing that a link began in a watched lecture. While the latest place is that viewing's, and within two minutes of the moment, the lecture stays watched. The student's other browsers still offer it under Continue watching.
+**Fix.** Each save names the frames that were played, and the store keeps their union. A lecture is watched once that holds nine tenths of it, wherever the latest place is. The page's memory is gone.
 
-**Test.** `web/test/browser/screens.test.ts`, "a finished lecture stays watched after a look at one of its moments, until it is continued". The next, of another browser, is expected to fail.
+**Test.** `web/test/browser/screens.test.ts`, "a finished lecture stays watched when its card is pressed, and after a look, on every device".

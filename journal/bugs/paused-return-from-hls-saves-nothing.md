@@ -1,14 +1,14 @@
 # Back from HLS in a pause, the player showed a place that it had not saved
 
 **State:** fixed
-**Cost:** such a return asks an edge for one picture
+**Cost:** none
 
-An independent tester (a model) found it. The usual player came back at 1:21, and a reload opened at 0:00. HLS saves no place, so none that was acknowledged was lost.
+An independent tester (a model) found it. The usual player came back at 1:21, and a reload opened at 0:00. HLS saved no place, so none that was acknowledged was lost.
 
 **Cause.** Only a viewing saves, and none began until Play.
 
-**Fix.** If the place has moved on HLS, a viewing begins paused, and saves it with the age of that pause. A play and a pause at once would have saved it as of now, and so before another device's later place.
+**First fix.** A viewing began paused, and saved the place with the age of that pause. If the cluster refused that viewing, the place still waited for Play.
 
-**Limit.** If the cluster refuses that viewing just after it has admitted the probe, the place waits for Play as before.
+**Fix.** [HLS saves its own place](hls-saves-no-place.md), and a paused player returns only once that is stored.
 
-**Tests.** In `web/test/browser/fallback.test.ts`, "a place that was reached on HLS is saved at a return in a pause", and the next.
+**Tests.** In `web/test/browser/fallback.test.ts`, "a return in a pause goes on with the same place", and "a return in a pause waits until the place is saved, and needs no room for that".

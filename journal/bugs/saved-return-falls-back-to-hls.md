@@ -9,4 +9,6 @@ An independent tester (a model) found it. At a lecture's end, Play then did not 
 
 **Fix.** It is not given up in a pause, and that viewing repeats a refused request until it is admitted. With only the first half, it saved nothing until Play. Giving up unless it had been admitted left the tester's script showing the bug.
 
-**Test.** In `web/test/browser/fallback.test.ts`, "but not in a pause, where it asks until it can save the place". It fails without the fix.
+Since [HLS saves its own place](hls-saves-no-place.md), a paused return makes no request at all.
+
+**Test.** In `web/test/browser/fallback.test.ts`, "a return in a pause waits until the place is saved, and needs no room for that".

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Cost:** [look-up-removes-watched](look-up-removes-watched.md) is open again
+**Cost:** [look-up-removes-watched](look-up-removes-watched.md) was open again, until saves named what was played
 
 Found by an independent tester (a model). A student finished a lecture, looked up one moment, and then watched from the start.
 

@@ -4,7 +4,7 @@ import { formatTime } from "../player/ui/time.js";
 import { formatDate, WORDS } from "../player/words/words.js";
 import { addressOf, copyOf, part } from "./page.js";
 import type { Posters } from "./posters.js";
-import type { Progress } from "./progress.js";
+import type { Progress, Standing } from "./progress.js";
 
 export type Listed = Lecture & { release?: string | null; course_title?: string | null };
 
@@ -67,13 +67,24 @@ export class Cards {
     setText(part(".name", card), lecture.title);
     setText(part(".facts", card), factsOf(lecture, namesCourse));
     setText(part(".length", card), formatTime(lecture.frames - firstFrame(lecture)));
-    const share = this.progress.shareOf(lecture);
-    const left = WORDS.left(formatTime(lecture.frames - this.progress.frameIn(lecture)));
-    setText(part(".progress", card), share === 0 ? "" : share === 1 ? WORDS.watched : left);
-    part(".seen", card).hidden = share === 0;
-    part(".seen", card).style.setProperty("--share", `${100 * share}%`);
+    this.showProgress(card, lecture);
     if (!lecture.picture || card.dataset.recording === String(lecture.recording)) return;
     card.dataset.recording = String(lecture.recording);
     this.posters.want(part("img", card), lecture.id);
+  }
+
+  private showProgress(card: HTMLElement, lecture: Lecture): void {
+    const { frames } = lecture;
+    const left = frames - this.progress.frameIn(lecture);
+    const shown: Record<Standing, [words: string, share: number]> = {
+      new: ["", 0],
+      begun: [WORDS.left(formatTime(left)), 1 - left / (frames - firstFrame(lecture))],
+      "skipped through": [WORDS.partlyWatched, 0],
+      watched: [WORDS.watched, 1],
+    };
+    const [words, share] = shown[this.progress.standingIn(lecture)];
+    setText(part(".progress", card), words);
+    part(".seen", card).hidden = share === 0;
+    part(".seen", card).style.setProperty("--share", `${100 * share}%`);
   }
 }

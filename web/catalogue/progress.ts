@@ -1,27 +1,43 @@
-import type { Api, Lecture } from "../player/api.js";
-import { shareAt } from "./looks.js";
+import { type Api, firstFrame, type Lecture } from "../player/api.js";
+import { messageForFinalError } from "../player/ui/messages.js";
 
 const MOST_IN_A_REQUEST = 48;
 
 /** The latest in a lecture. `time` is when it was saved, in seconds since 1970. */
 interface Place {
   frame: number;
-  viewing: number;
   time: number;
+  /** The student's viewings together have played nine tenths of the lecture. */
+  watched?: boolean;
 }
+
+interface Answer {
+  places: Record<string, Place | null>;
+  /** The lectures for which the store has no quorum. */
+  unknown?: number[];
+}
+
+/** "skipped through" has come to the end, and has not played enough to be watched. */
+export type Standing = "new" | "begun" | "skipped through" | "watched";
 
 /** How far the student is in each lecture. It asks the store once for each, until `doubt`. */
 export class Progress {
   private readonly places = new Map<number, Place | null>();
   private readonly known = new Set<number>();
+  /** The store was asked about these, and could not say. */
+  private readonly unanswered = new Set<number>();
+  /** This page's player knows these places better than the store. */
+  private readonly noted = new Set<number>();
   private doubts = 0;
   private asking = Promise.resolve();
 
   constructor(private readonly api: Api) {}
 
-  /** From 0 to 1. */
-  shareOf(lecture: Lecture): number {
-    return shareAt(lecture, this.places.get(lecture.id));
+  standingIn(lecture: Lecture): Standing {
+    if (this.places.get(lecture.id)?.watched) return "watched";
+    const frame = this.frameIn(lecture);
+    if (frame <= firstFrame(lecture)) return "new";
+    return frame < lecture.frames ? "begun" : "skipped through";
   }
 
   frameIn({ id }: Lecture): number {
@@ -32,39 +48,60 @@ export class Progress {
   unfinished<Listed extends Lecture>(lectures: Listed[]): Listed[] {
     const timeOf = ({ id }: Lecture): number => this.places.get(id)!.time;
     return lectures
-      .filter((lecture) => this.shareOf(lecture) % 1 > 0)
+      .filter((lecture) => this.standingIn(lecture) === "begun")
       .sort((a, b) => timeOf(b) - timeOf(a));
   }
 
+  /** What it says of one of these is missing, or may be out of date. */
+  failedFor(lectures: Lecture[]): boolean {
+    return lectures.some(({ id }) => this.unanswered.has(id));
+  }
+
   /** For this page's player, whose last save may still be on its way. */
-  note(lecture: number, frame: number, viewing: number): void {
+  note(lecture: number, frame: number): void {
     const times = [...this.places.values()].map((place) => place?.time ?? 0);
-    this.places.set(lecture, { frame, viewing, time: Math.max(Date.now() / 1000, ...times) + 1 });
-    this.known.add(lecture);
+    const time = Math.max(Date.now() / 1000, ...times) + 1;
+    this.places.set(lecture, { ...this.places.get(lecture), frame, time });
+    this.noted.add(lecture);
   }
 
   /** The student may have watched somewhere else: that lecture, or any. */
   doubt(lecture?: number): void {
     this.doubts++;
-    if (lecture === undefined) this.known.clear();
-    else this.known.delete(lecture);
+    if (lecture === undefined) return this.known.clear();
+    this.known.delete(lecture);
+    this.noted.delete(lecture);
   }
 
   /** What cannot be had now is asked for at the next call. */
   learn(lectures: Lecture[]): Promise<void> {
-    return (this.asking = this.asking.then(() => this.ask(lectures)).catch(() => undefined));
+    return (this.asking = this.asking.then(() => this.ask(lectures)));
   }
 
   private async ask(lectures: Lecture[]): Promise<void> {
     const unknown = lectures.map(({ id }) => id).filter((id) => !this.known.has(id));
     const { doubts } = this;
-    while (unknown.length > 0) {
-      const path = `places?lectures=${unknown.splice(0, MOST_IN_A_REQUEST).join()}`;
-      const { places } = await this.api.json<{ places: Record<string, Place | null> }>(path);
-      for (const [id, place] of Object.entries(places)) {
-        if (!this.known.has(Number(id))) this.places.set(Number(id), place);
-        if (doubts === this.doubts) this.known.add(Number(id));
+    try {
+      while (unknown.length > 0) {
+        const asked = unknown.slice(0, MOST_IN_A_REQUEST);
+        const answer = await this.api.json<Answer>(`places?lectures=${asked.join()}`);
+        for (const id of asked) this.unanswered.delete(id);
+        for (const id of answer.unknown ?? []) this.unanswered.add(id);
+        for (const [id, place] of Object.entries(answer.places)) {
+          this.take(Number(id), place);
+          if (doubts === this.doubts) this.known.add(Number(id));
+        }
+        unknown.splice(0, asked.length);
       }
+    } catch (error) {
+      // The page has other words for a token that is refused.
+      if (messageForFinalError(error) === undefined)
+        for (const id of unknown) this.unanswered.add(id);
     }
+  }
+
+  private take(lecture: number, stored: Place | null): void {
+    const own = this.noted.has(lecture) && this.places.get(lecture);
+    this.places.set(lecture, own ? { ...own, watched: stored?.watched } : stored);
   }
 }

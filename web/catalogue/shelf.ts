@@ -150,6 +150,7 @@ export class Shelf {
     const needsHeading = lectures.length > 0 && (words || watching || begun.length > 0);
     setText(part("#listed"), !needsHeading ? "" : words ? WORDS.inTitles : WORDS.allLectures);
     this.lists.lectures.show(lectures, !ofOneCourse);
+    setText(part("#no-progress"), this.progress.failedFor(lectures) ? WORDS.progressUnknown : "");
     part("#more").hidden = !more;
     showSpoken(spoken, words);
   }

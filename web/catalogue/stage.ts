@@ -1,12 +1,13 @@
-import type { Api, Lecture } from "../player/api.js";
+import { type Api, delay, type Lecture } from "../player/api.js";
+import { LAST_SAVE_MS } from "../player/core/timing.js";
 import type { ConvoyPlayer, Diagnostics } from "../player/player.js";
 import { setText } from "../player/ui/dom.js";
 import { WORDS } from "../player/words/words.js";
-import { watchForLook } from "./looks.js";
 import { addressOf, parameter, part, setParameter } from "./page.js";
 import type { Shelf } from "./shelf.js";
 
 const DETAILS_MS = 500;
+const LAST_SAVE_CHECK_MS = 100;
 
 function describeStream(diagnostics: Diagnostics | undefined): string {
   const { stream, shared, secondsAhead = 0 } = diagnostics ?? {};
@@ -33,6 +34,7 @@ export class Stage {
   /** Shows the lecture that the address names, if any. */
   follow(): void {
     this.notePlace();
+    void this.learnAfterLastSave();
     const id = parameter("lecture");
     part("#watch").hidden = id === null;
     part("#stage").replaceChildren();
@@ -42,13 +44,26 @@ export class Stage {
   }
 
   notePlace(): void {
-    const session = this.player?.session;
-    if (!session?.viewing?.id) return;
+    const playback = this.player?.playback;
+    const saver = playback?.saver;
+    if (!saver || (saver.acknowledged ?? saver.unsettled) === undefined) return;
     const { progress } = this.shelf;
     // The store has this place, and may have a later one from another device.
-    if (session.paused && session.viewing.saver.unsettled === undefined)
-      progress.doubt(session.lecture.id);
-    else progress.note(session.lecture.id, session.position, session.viewing.id);
+    if (playback.paused && saver.unsettled === undefined) progress.doubt(playback.lecture.id);
+    else progress.note(playback.lecture.id, playback.position);
+  }
+
+  /** Of the player that is about to go. Only the store can say whether its lecture is watched now. */
+  private async learnAfterLastSave(): Promise<void> {
+    const playback = this.player?.playback;
+    const saver = playback?.saver;
+    if (!saver) return;
+    const givenUpAt = performance.now() + LAST_SAVE_MS;
+    do await delay(LAST_SAVE_CHECK_MS);
+    while (saver.unsettled !== undefined && performance.now() < givenUpAt);
+    this.shelf.progress.doubt(playback.lecture.id);
+    this.notePlace();
+    await this.shelf.showProgress();
   }
 
   async refreshTitle(): Promise<void> {
@@ -79,7 +94,6 @@ export class Stage {
     player.addEventListener("ready", () => setParameter("captions", ""));
     // Once a link's moment has played, a reload goes on from the student's place.
     player.addEventListener("play", () => setParameter("t", ""));
-    if (parameter("t")) watchForLook(player);
     const back = { id: "leave", href: addressOf(), textContent: WORDS.allLectures };
     player.append(Object.assign(document.createElement("a"), back));
     return player;

@@ -36,6 +36,11 @@ export function resumedAt(lecture: Lecture, place = 0): number {
   return Math.max(place < lecture.frames ? place : 0, firstFrame(lecture));
 }
 
+/** Nobody continues from a place that a trim has cut off, so that one is kept. */
+export function continuable(lecture: Lecture, place?: number): number | undefined {
+  return place! >= firstFrame(lecture) && place! <= lecture.frames ? place : undefined;
+}
+
 /** The lecture's captions in the wanted language, of any region, or else its first. */
 export function captionLanguage(lecture: Lecture, wanted?: string): string | undefined {
   const { caption_tracks: tracks = [] } = lecture;
@@ -231,7 +236,7 @@ export class Api {
   /** Whether the edge is there, and would take the token. */
   async reaches(edge: string, lecture: number): Promise<boolean> {
     try {
-      const response = await this.fetchFrom(edge, `lectures/${lecture}`, "no-store");
+      const response = await this.fetchFrom(edge, `lectures/${lecture}`, { cache: "no-store" });
       await response.text();
       return isFromAnEdge(response) && response.status !== 401;
     } catch {
@@ -248,6 +253,14 @@ export class Api {
     const start = await this.json<Start>(`lectures/${lecture}/start?speed=${speed}`);
     if (start.time) this.clockLag = Math.max(0, 1000 * start.time - Date.now());
     return start;
+  }
+
+  /** To that edge alone. The request outlasts the page. */
+  async post<Answer>(edge: string, path: string, message: object): Promise<Answer> {
+    const body = JSON.stringify(message);
+    const response = await this.fetchFrom(edge, path, { method: "POST", body, keepalive: true });
+    if (!response.ok) throw HttpError.of(response, await response.text());
+    return (await response.json()) as Answer;
   }
 
   /** A file may take any time, as long as it keeps coming and is `wanted`. */
@@ -347,7 +360,7 @@ export class Api {
 
   private async ask(host: string, path: string, cache: RequestCache): Promise<Response> {
     const { token } = this;
-    const response = await this.fetchFrom(host, path, cache);
+    const response = await this.fetchFrom(host, path, { cache });
     if (response.ok) this.provenToken = token;
     const answered = response.status < 500 && (host === this.home || isFromAnEdge(response));
     if (!answered)
@@ -355,13 +368,13 @@ export class Api {
     return response;
   }
 
-  private async fetchFrom(host: string, path: string, cache: RequestCache): Promise<Response> {
+  private async fetchFrom(host: string, path: string, options: RequestInit): Promise<Response> {
     const { token } = this;
     const deadline = new Deadline();
     const response = await fetch(`${this.server.protocol}//${host}/v1/${path}`, {
       headers: { Authorization: `Bearer ${token}` },
       signal: deadline.signal,
-      cache,
+      ...options,
     });
     deadlines.set(response, deadline);
     // Its key may have been retired since.

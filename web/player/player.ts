@@ -7,7 +7,7 @@ import { Departures } from "./core/departures.js";
 import { DEFAULT_LIMITS } from "./core/frame-buffer.js";
 import { Backoff } from "./core/pacing.js";
 import { FRAMES_PER_SECOND, isFinal, renditionOf, SPEEDS } from "./core/protocol.js";
-import type { Sitting } from "./core/saver.js";
+import type { Saver } from "./core/saver.js";
 import type { Viewing } from "./core/viewing.js";
 import { openFrameChannel } from "./frame-channel.js";
 import { HlsLibrary } from "./media/hls-library.js";
@@ -112,8 +112,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private socketsBlocked = false;
   /** The player has left HLS by itself, and has not moved since. */
   private returning = false;
-  /** What the student did on HLS, until a viewing has taken that over or they press Play. */
-  private sitting?: Sitting;
+  /** That of HLS, until a viewing has taken it over. */
+  private earlier?: Saver;
 
   get token(): string {
     return this.getAttribute("token") ?? "";
@@ -173,13 +173,13 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     };
   }
 
-  private get playback(): Session | PlainPlayer | undefined {
+  get playback(): Session | PlainPlayer | undefined {
     return this.plain ?? this.session;
   }
 
   play(): Promise<void> {
     if (this.plain) return this.plain.play();
-    if (this.paused) this.sitting = undefined;
+    if (this.paused) this.earlier?.press();
     const promise = this.playPromise.get();
     this.playAskedAt = performance.now();
     this.startPlaying();
@@ -194,7 +194,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const sound = this.presentation?.sound;
     sound?.wake();
     const play = (): void => {
-      if (!this.takeOverSitting(session)) session.play(this.playAskedAt);
+      this.earlier = undefined;
+      session.play(this.playAskedAt);
       this.playPromise.resolve();
     };
     if (!sound?.mayBeBlocked) return play();
@@ -207,16 +208,6 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       this.playPromise.reject("NotAllowedError", WORDS.blocked);
       this.controls.notice.show(WORDS.blocked, { until: "playing" });
     });
-  }
-
-  private takeOverSitting(session: Session): boolean {
-    const { sitting } = this;
-    this.sitting = undefined;
-    if (!sitting) return false;
-    // HLS has raised that event.
-    if (sitting.paused && session.position >= session.lecture.frames) this.announced = "ended";
-    session.takeOver(sitting, this.playAskedAt);
-    return true;
   }
 
   pause(): void {
@@ -277,7 +268,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     window.addEventListener("focus", () => this.session?.checkPlaces(), { signal });
     // On its way to another site, Firefox ends a page's connections before `pagehide`.
     for (const leaving of ["beforeunload", "pagehide"])
-      window.addEventListener(leaving, () => this.session?.savePlace(), { signal });
+      window.addEventListener(leaving, () => this.playback?.savePlace(), { signal });
     this.addEventListener("pointerup", () => this.presentation?.sound?.wake(), { signal });
     // After the page's script has finished setting attributes.
     queueMicrotask(() => void this.load(signal));
@@ -319,7 +310,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   private onVisibilityChange(): void {
     // A phone may discard a hidden page without another word.
-    if (document.hidden) return this.session?.savePlace();
+    if (document.hidden) return this.playback?.savePlace();
     this.session?.checkPlaces();
     this.describeAnew();
   }
@@ -341,7 +332,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private closeSession(): void {
     this.session?.close();
     this.presentation?.close();
-    this.session = this.presentation = this.release = this.sitting = undefined;
+    this.session = this.presentation = this.release = this.earlier = undefined;
     this.loadRefused = this.hasMoved = this.returning = false;
     this.announced = "pause";
     this.device.follow(undefined);
@@ -429,6 +420,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       sockets,
       client: clientNumber(),
       putAway: offersPutAway(),
+      earlier: this.earlier,
       onTick: () => this.onTick(),
       onTrouble: (trouble) => this.onTrouble(trouble),
     };
@@ -464,7 +456,6 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     if (speed !== session.speed) void session.setSpeed(speed);
     if (!this.returning) this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
     if (this.playWhenReady) this.startPlaying();
-    else if (this.sitting?.paused) this.takeOverSitting(session);
     // After any play that the page makes as soon as the lecture is ready.
     setTimeout(() => {
       session.tick();
@@ -472,7 +463,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     });
   }
 
-  private fallToPlain({ lecture, knownPlace, viewing }: Session): void {
+  private fallToPlain({ lecture, knownPlace, from, saver, others, viewing }: Session): void {
     const { notice, preferences } = this.controls;
     const { muted, volume } = preferences;
     const video = Object.assign(this.controls.part<HTMLVideoElement>("plain"), { muted, volume });
@@ -481,12 +472,16 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.plain = new PlainPlayer(video, this.api!, lecture, {
       frame: knownPlace,
       playing: !this.paused,
-      pressed: viewing?.saver.lastPress,
+      from,
+      earlier: saver,
+      others,
+      client: clientNumber(),
       captions: preferences.captions ? captionLanguage(lecture, preferences.language) : undefined,
       library: hlsLibrary,
       signal: this.lifetime!.signal,
       onEvent: (type) =>
         type === "playing" ? this.onMoving() : void this.dispatchEvent(new Event(type)),
+      onTick: () => this.controls.render(),
       onLinked: () => {
         if (trouble && notice.isShowing(trouble)) notice.show(WORDS.plain, { until: "read" });
         this.controls.render();
@@ -498,6 +493,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         }),
       onReplaced: () => this.offerNewRecording(),
     });
+    viewing?.abandon();
     this.playWhenReady = false;
     this.playPromise.resolve();
     this.closeSession();
@@ -522,7 +518,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     await this.returnFromPlain();
   }
 
-  /** The student may reach another network, and only the usual player saves their place. */
+  /** The student may reach another network, and the usual player can do more. */
   private async returnFromPlain(): Promise<void> {
     const { plain, api } = this;
     const { id: lecture, recording } = plain!.lecture;
@@ -531,22 +527,23 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       if (plain !== this.plain) return;
       const { speed } = this.controls.preferences;
       const play = { lecture, recording: recording || undefined, frame: plain!.position, speed };
-      admitted = await isAdmitted(api!, play);
+      // The usual player saves nothing before it plays.
+      const owesSave = (): boolean => plain!.paused && plain!.saver.unsettled !== undefined;
+      admitted = (await isAdmitted(api!, play)) && !owesSave();
     }
     if (plain !== this.plain) return;
-    const { sitting } = plain!;
+    const earlier = plain!.handOver();
     this.reloadInPlace(!this.paused);
     this.returning = true;
-    this.sitting = sitting;
+    this.earlier = earlier;
   }
 
-  /** Somebody else may have taken the room that the probe found. */
+  /** Somebody else may have taken the room that the probe found. Each try would stop the lecture. */
   private async giveUpReturning(): Promise<void> {
     const { session } = this;
     await delay(LOAD_RETRY_MS);
     if (!this.returning || this.paused || !session || session !== this.session) return;
     this.fallToPlain(session);
-    await this.returnFromPlain();
   }
 
   private reloadInPlace(plays: boolean): void {

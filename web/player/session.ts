@@ -1,5 +1,6 @@
 import {
   type Api,
+  continuable,
   delay,
   firstFrame,
   HttpError,
@@ -14,9 +15,10 @@ import type { BufferLimits } from "./core/frame-buffer.js";
 import { Ladder, type Rendition } from "./core/ladder.js";
 import { type Offer, OtherPlaces } from "./core/other-places.js";
 import { RateLimit } from "./core/pacing.js";
-import type { Frames, KeptPlace, PlayerMessage, RefusalReason } from "./core/protocol.js";
+import type { PlaceTrouble } from "./core/place.js";
+import type { Frames, PlayerMessage, RefusalReason } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
-import type { Device, Sitting } from "./core/saver.js";
+import type { Device, Saver } from "./core/saver.js";
 import { type Still, Stills } from "./core/stills.js";
 import { HEDGE_MS } from "./core/timing.js";
 import { type Trouble, Viewing } from "./core/viewing.js";
@@ -40,6 +42,8 @@ export interface SessionOptions {
   client?: number;
   /** The viewings whose offers the student has closed in this browser. */
   putAway?: number[];
+  /** HLS has played until now. The first viewing goes on as that one, and is no press. */
+  earlier?: Saver;
   onTick: () => void;
   onTrouble: (trouble: Trouble | { kind: "expired" }) => void;
 }
@@ -52,8 +56,7 @@ export class Session implements Environment {
   /** Absent until the first play. */
   viewing?: Viewing;
   readonly dialsInTurn: boolean;
-  /** The student's latest place when the lecture was loaded. */
-  readonly leftOffAt?: KeptPlace;
+  readonly others: OtherPlaces;
   tokenRefused = false;
   /** The student has chosen a place, so it is worth a picture before the first play too. */
   sought = false;
@@ -73,7 +76,6 @@ export class Session implements Environment {
   /** A page shows pictures, and has said how wide. */
   private displayed = false;
   private readonly timers: number[];
-  private readonly others: OtherPlaces;
   /** The kept place from which the student has come to `options.frame`. */
   private chosenFrom?: number;
   /** The kept place at which the screen stood when Play was pressed. */
@@ -121,8 +123,9 @@ export class Session implements Environment {
     api.learnEdges(this.routes.all());
     const behindProxy = this.routes.all().some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
-    this.others = new OtherPlaces(lecture.frames, start.places ?? [], options.putAway);
-    this.leftOffAt = start.places?.[0];
+    const cut = { first: firstFrame(lecture), frames: lecture.frames };
+    this.others = new OtherPlaces(cut, start.places ?? [], options.putAway);
+    this.device = options.earlier?.device;
     this.placesKnown = start.places !== undefined;
     if (options.frame !== undefined) this.startAt(options.frame);
     this.timers = [
@@ -176,12 +179,19 @@ export class Session implements Environment {
     // Both are of the time of the last answer, so an offer does not flicker between answers.
     const position = standing?.saver.acknowledged ?? this.position;
     const stored = device?.id !== undefined && device.from === undefined;
-    const offers = this.others.offers(position, device?.id, stored ? undefined : this.from);
-    return offers.filter(({ frame }) => frame >= firstFrame(this.lecture));
+    return this.others.offers(position, device?.id, stored ? undefined : this.from);
+  }
+
+  get saver(): Saver | undefined {
+    return this.viewing?.saver ?? this.options.earlier;
+  }
+
+  get placeTrouble(): PlaceTrouble | undefined {
+    return this.viewing?.placeTrouble;
   }
 
   /** The kept place from which a first play continues. The store may have a newer one by then. */
-  private get from(): number | undefined {
+  get from(): number | undefined {
     if (this.options.frame !== undefined) return this.chosenFrom;
     const { kept } = this.others;
     const left = this.options.departures.unsaved(this.record);
@@ -246,6 +256,7 @@ export class Session implements Environment {
     }
     this.retire();
     this.releaseDevice();
+    this.options.earlier = undefined;
     this.others.leaveViewing();
     this.startAt(frame);
     this.chosenFrom = frame;
@@ -269,12 +280,6 @@ export class Session implements Environment {
     if (this.position >= this.lecture.frames) this.seek(0);
     if (!this.viewing || this.viewing.stopped) this.beginViewing(askedAt);
     else this.act((viewing) => viewing.resume());
-  }
-
-  /** In place of a first play, which nobody has pressed. */
-  takeOver(sitting: Sitting, askedAt: number): void {
-    this.options.sockets.onUsed(this);
-    this.beginViewing(askedAt, sitting);
   }
 
   pause(): void {
@@ -301,9 +306,7 @@ export class Session implements Environment {
     // A start that waits stands where it was pressed, whatever the page has learnt since.
     const from = this.standing && this.options.frame === undefined ? this.pressedFrom : this.from;
     this.seek(frame);
-    // The page did not open at a place that a trim has cut off, so that one is kept.
-    if (from !== undefined && from >= firstFrame(this.lecture) && from <= this.lecture.frames)
-      this.chosenFrom = from;
+    this.chosenFrom = continuable(this.lecture, from);
   }
 
   async setSpeed(speed: number): Promise<void> {
@@ -335,7 +338,7 @@ export class Session implements Environment {
     this.stills.clear();
   }
 
-  private beginViewing(actedAt: number, sitting?: Sitting): void {
+  private beginViewing(actedAt: number): void {
     const { lecture, position, options, bequest } = this;
     // This one may be refused before it has a position, and the next must then start here too.
     if (this.viewing?.id) this.startAt(position);
@@ -355,7 +358,7 @@ export class Session implements Environment {
       first: firstFrame(lecture),
       mayStayConnected: () => options.sockets.mayStayConnected(this, this.frugal),
       actedAt,
-      sitting,
+      earlier: options.earlier,
       speed,
       limits,
       feed: bequest?.feed,
@@ -366,12 +369,11 @@ export class Session implements Environment {
       device: this.device,
       client,
       from: () => this.from,
-      isBehind: (from) => this.others.isBehind(this.device?.id, from),
       onPlaces: (places, first) => viewing === this.viewing && this.others.learn(places, first),
       onTrouble,
     });
     this.viewing = viewing;
-    this.bequest = undefined;
+    this.bequest = options.earlier = undefined;
     this.tick();
   }
 

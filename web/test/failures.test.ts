@@ -14,8 +14,8 @@ for (const [state, longestGap] of [
     rig.run(3000);
     const { edge, reason, stream, viewing, frame, save, ...rest } = rig.plays[1]!;
     assert.deepEqual(
-      [edge, reason, stream, viewing, save?.epoch],
-      ["b", "recover", 2 ** 53 - 1, 42, 3],
+      [edge, reason, stream, viewing, save?.claim],
+      ["b", "recover", 2 ** 53 - 1, 42, false],
     );
     assert.equal(save?.position, frame);
     assert.equal(rest.acknowledged, acknowledged);

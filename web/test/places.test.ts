@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test, type TestContext } from "node:test";
+import { PlayLog } from "../player/core/play-log.js";
 import { Painter } from "../player/media/painter.js";
 import type { Session } from "../player/session.js";
 import { Page } from "./support/page.js";
@@ -274,6 +275,7 @@ test("a pause within an outage is kept, and no other device is blamed", async (t
   const page = returning(t);
   page.a.saveFailure = "no_quorum";
   const session = await pausedAt(page, 500);
+  page.store.saveElsewhere(3000);
   page.a.saveFailure = undefined;
   await page.run(10_000);
   assert.deepEqual(page.store.frames, [3000, session.position]);
@@ -302,6 +304,16 @@ test("nor is one blamed for the place that an offer left within an outage", asyn
     session.offers.map(({ frame, later }) => [frame, later]),
     [[left, false]],
   );
+});
+
+test("a pause within an outage goes before an older place, with no ticket", async (t) => {
+  const page = returning(t);
+  page.a.saveFailure = "no_quorum";
+  const session = await pausedAt(page, 500);
+  page.a.saveFailure = undefined;
+  await page.run(10_000);
+  assert.deepEqual(page.store.frames, [session.position, 3000]);
+  assert(page.heard.every(({ type }) => type !== "ticket"));
 });
 
 describe("after an erasure", () => {
@@ -436,7 +448,7 @@ describe("after a final refusal has ended a paused viewing", () => {
   });
 });
 
-test("only a save that needs a ticket, or is the last, asks not to be gathered", async (t) => {
+test("only the last save asks not to be gathered", async (t) => {
   const page = returning(t);
   const awaited = (): boolean[] => page.saves.map((save) => save.awaited === true);
   const continued = await page.open();
@@ -446,11 +458,9 @@ test("only a save that needs a ticket, or is the last, asks not to be gathered",
   assert(routine > 0 && !awaited().includes(true));
 
   const linked = await pausedAt(page, 100);
-  assert(awaited()[routine]);
-  const untilFirst = awaited().length;
   await play(page, linked);
   await pause(page, linked);
-  assert(awaited().length > untilFirst && !awaited().includes(true, untilFirst));
+  assert(awaited().length > routine && !awaited().includes(true));
 
   await play(page, linked);
   linked.close();
@@ -531,15 +541,56 @@ test("taking an offer in a full cluster keeps the student's room there", async (
   assert.equal(page.openConnections.length, 1);
 });
 
-test("a press from before a sleep of over a day is dated in seconds", async (t) => {
+test("a press from before a sleep of over a day is dated like any other", async (t) => {
   const page = returning(t);
   page.a.saveFailure = "no_quorum";
   let date = 0;
   t.mock.method(Date, "now", () => date);
   await play(page, await page.open(500));
-  assert.equal(page.saves.at(-1)!.pressed_s, undefined);
   date += 25 * 3600_000;
   await page.run(10_000);
-  const { pressed_ms, pressed_s } = page.saves.at(-1)!;
-  assert.deepEqual([pressed_ms, pressed_s], [undefined, 25 * 3600]);
+  const { pressed_ms, stamp_ms } = page.saves.at(-1)!;
+  assert.deepEqual([pressed_ms, stamp_ms], [date, date]);
+});
+
+for (const glance of [true, false]) {
+  const how = glance ? "a glance further on leaves in view" : "watching further on has passed";
+  test(`${how} the place from before`, async (t) => {
+    const page = returning(t);
+    page.store.saveElsewhere(5000, { viewing: -2, glance });
+    const { offers } = await page.open();
+    assert.deepEqual(
+      offers.map(({ frame, stale }) => [frame, stale]),
+      [[3000, !glance]],
+    );
+  });
+}
+
+test("a link that finds five places offers the four that are no glance", async (t) => {
+  const page = new Page(t);
+  for (const viewing of [1, 2, 3, 4, 5])
+    page.store.saveElsewhere(1000 * viewing, { viewing, glance: viewing === 5 });
+  assert.deepEqual(offered(await page.open(9000)), [4000, 3000, 2000, 1000]);
+});
+
+test("the store hears of all that was played, also from a page that was closed in an outage", async (t) => {
+  const page = new Page(t);
+  const first = await page.watch(1000);
+  page.a.saveFailure = "no_quorum";
+  await page.run(8000);
+  first.close();
+  const second = await page.open();
+  await play(page, second);
+  page.a.saveFailure = undefined;
+  await page.run(6000);
+  await pause(page, second);
+  assert.equal(page.store.played.size, second.position - 1000);
+  assert.equal(page.saves.at(-1)!.played, second.position - 1000);
+});
+
+test("of more runs than a save holds, the longest are told", () => {
+  const log = new PlayLog();
+  for (let run = 1; run <= 100; run++) log.onShown(1000 * run, 1000 * run + run);
+  const { played, runs } = log.report(1);
+  assert.deepEqual([played, runs!.length, runs![0]], [5050, 64, 69_000]);
 });

@@ -266,6 +266,8 @@ test("a ticket that comes after a pause is not used", () => {
   rig.viewing.resume();
   rig.run(300);
   rig.viewing.pause();
+  rig.run(100);
+  rig.store.saveElsewhere(50_000);
   rig.run(3000);
   assert(rig.heard.some(({ type }) => type === "ticket"));
   assert.deepEqual(rig.store.frames, [50_000, rig.viewing.position]);

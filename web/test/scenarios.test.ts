@@ -172,6 +172,8 @@ class Stage implements Environment {
         return assert.deepEqual(edge.reported, [first ?? [], ...rest].flat().map(Number));
       case "saved":
         return assert.equal(edge.saved?.position, Number(first));
+      case "told":
+        return assertFields(edge.saved!, JSON.parse([first, ...rest].join(" ")) as object);
       case "dated":
       case "undated":
         return assert.equal(edge.saved?.paused_ms !== undefined, verb === "dated");
@@ -285,7 +287,16 @@ class Stage implements Environment {
 }
 
 function admission(request: number, frame: number, stamp: number): EdgeMessage {
-  return { type: "admitted", request, frame, frames: LECTURE.frames, viewing: 77, stamp };
+  const { frames } = LECTURE;
+  return { type: "admitted", request, frame, frames, viewing: 77, stamp, clock: 5000 };
+}
+
+function assertFields(save: Save, fields: object): void {
+  for (const [name, value] of Object.entries(fields)) {
+    const sent = save[name as keyof Save] ?? null;
+    if (!name.endsWith("_ms") || value === null) assert.deepEqual(sent, value, name);
+    else assert(Math.abs(Number(sent ?? NaN) - value) <= 50, `${name} is ${Number(sent)}`);
+  }
 }
 
 test("both players have the same times", () => {

@@ -1,6 +1,6 @@
 #include "tools/player/saver.h"
 
-#include <utility>
+#include <algorithm>
 
 namespace convoy::player {
 
@@ -21,19 +21,18 @@ Frame Saver::secured() const {
 }
 
 void Saver::press(Time now) {
+  if (erased_) played_ = {};
   superseded_ = erased_ = resting_ = moved_in_pause_ = false;
-  claiming_ = true;
   paused_at_.reset();
   pressed_at_ = now;
   pressed_after_ = context_.device.last_sequence;
 }
 
-void Saver::release(Time now) {
-  claiming_ = false;
-  paused_at_ = paused_at_.value_or(now);
+void Saver::on_stamp(Time now, std::uint64_t stamp) {
+  if (stamp == 0) return;
+  stamp_ = stamp;
+  stamped_at_ = now;
 }
-
-void Saver::continue_from(Frame stored) { acknowledged_ = stored; }
 
 void Saver::on_stall(bool silence) {
   refused_in_stall_ = false;
@@ -60,27 +59,21 @@ wire::Save Saver::take(Time now) {
   limit_.count(now);
   send_at_ = now + promise::kRecovery;
   const Frame position = wanted_.value_or(0);
-  if (std::exchange(ticketed_, 0) != awaited_sequence_ ||
-      awaited_sequence_ <= std::max(pressed_after_, stalled_after_)) {
-    awaited_sequence_ = ++context_.device.last_sequence;
-    on_their_way_.emplace_back(awaited_sequence_, position);
-    context_.events.on_save_sent(now, lecture_, awaited_sequence_, position);
-  }
-  const auto since = [now](std::optional<Time> then) {
-    return then > now - 24h ? std::optional(now - *then) : std::nullopt;
-  };
-  return {.sequence = awaited_sequence_,
-          .position = position,
-          .epoch = epoch_,
-          .claim = claiming_,
-          .from = from_,
-          .pressed_ago = since(pressed_at_),
-          // A ticket that comes after a pause is of no use.
-          .awaited = claiming_ && behind_,
-          .paused_ago = moved_in_pause_ ? std::nullopt : since(paused_at_),
-          .stamp = stamp_,
-          .pressed_s = static_cast<std::uint32_t>(
-              since(pressed_at_) ? 0 : (now - pressed_at_.value_or(now)) / 1s)};
+  awaited_sequence_ = ++context_.device.last_sequence;
+  on_their_way_.emplace_back(awaited_sequence_, position);
+  context_.events.on_save_sent(now, lecture_, awaited_sequence_, position);
+  wire::Save save{.sequence = awaited_sequence_,
+                  .position = position,
+                  .epoch = epoch_,
+                  .claim = claims(),
+                  .from = from_,
+                  .stamp = stamp_};
+  if (pressed_at_) save.pressed_ago = now - *pressed_at_;
+  if (paused_at_ && !moved_in_pause_) save.paused_ago = now - *paused_at_;
+  if (stamp_ != 0) save.stamp_ago = now - stamped_at_;
+  save.rank = rank_;
+  played_.report(save);
+  return save;
 }
 
 void Saver::on_link_changed(Time now) { send_at_ = std::min(send_at_, now); }
@@ -91,15 +84,15 @@ void Saver::on_saved(Time now, const wire::Saved& saved) {
   if (saved.sequence < acknowledged_sequence_) return;
   acknowledged_sequence_ = saved.sequence;
   acknowledged_ = saved.position;
-  behind_ = false;
   from_.reset();
   std::erase_if(on_their_way_, [&](const auto& sent) { return sent.first <= saved.sequence; });
   epoch_ = std::max(epoch_, saved.epoch);
+  rank_ = saved.rank;
   if (saved.sequence > pressed_after_) {
-    claiming_ = false;
     superseded_ = false;
     pressed_at_.reset();
   }
+  if (on_their_way_.empty()) played_.on_stored();
   if (saved.sequence == awaited_sequence_) wanted_.reset();
 }
 
@@ -119,7 +112,6 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
   refused_in_stall_ |= lacks_quorum_ && sent_since_silence(unsaved.sequence);
   if (superseded) {
     superseded_ = true;
-    behind_ = unsaved.kept;
     erased_ = !unsaved.kept;
     if (erased_) wanted_.reset();
   } else if (unsaved.sequence == awaited_sequence_) {
@@ -127,14 +119,11 @@ void Saver::on_unsaved(Time now, const wire::Unsaved& unsaved) {
   }
 }
 
-// A device that has stopped playing leaves the ticket unused, and saves again without claiming.
 void Saver::on_ticket(Time now, const wire::Ticket& ticket) {
-  behind_ = true;
-  stamp_ = ticket.stamp;
-  if (claiming_) epoch_ = std::max(epoch_, ticket.epoch);
-  if (ticket.sequence != awaited_sequence_) return;
-  send_at_ = now;
-  ticketed_ = ticket.sequence;
+  on_stamp(now, ticket.stamp);
+  // Only a device that still plays may save after an erasure of which it did not know.
+  if (claims()) epoch_ = std::max(epoch_, ticket.epoch);
+  if (ticket.sequence == awaited_sequence_) send_at_ = now;
 }
 
 }  // namespace convoy::player

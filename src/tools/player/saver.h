@@ -2,6 +2,7 @@
 
 #include "tools/player/context.h"
 #include "tools/player/pacing.h"
+#include "tools/player/play_log.h"
 
 namespace convoy::player {
 
@@ -32,10 +33,13 @@ class Saver {
 
   // The student has asked this device to play, which entitles it to the first place.
   void press(Time now);
-  void release(Time now);
-  // The viewing replaces a stored place at the frame where it began.
-  void begin_at(Frame frame) { from_ = frame; }
-  void continue_from(Frame stored);
+  void release(Time now) { paused_at_ = paused_at_.value_or(now); }
+  // The viewing takes the place of another's, which is stored at that frame.
+  void replace(Frame stored) { from_ = stored; }
+  void continue_from(Frame stored) { acknowledged_ = stored; }
+  // An edge has given the store's time, by which later saves are dated. 0 is none.
+  void on_stamp(Time now, std::uint64_t stamp);
+  void on_shown(Frame first, Frame end) { played_.on_shown(first, end); }
   // Answers that were held up in a `silence` are as old as those from before it.
   void on_stall(bool silence);
   void want(Time now, Frame position);
@@ -54,6 +58,9 @@ class Saver {
  private:
   using Sent = std::pair<std::uint64_t, Frame>;  // A sequence and its position.
 
+  // Playing, and not acknowledged since that press.
+  bool claims() const { return pressed_at_ && !paused_at_; }
+
   Context& context_;
   LectureId lecture_;
   std::optional<Frame> wanted_;
@@ -64,19 +71,19 @@ class Saver {
   std::optional<Frame> acknowledged_;
   std::vector<Sent> on_their_way_;  // Sent since that one.
   std::uint64_t epoch_ = 0;
+  std::uint64_t rank_ = 0;
   std::uint64_t pressed_after_ = 0;  // The last sequence that was sent before the latest press.
   std::optional<Time> pressed_at_;   // Until a save from after it is stored.
   std::optional<Frame> from_;
-  bool claiming_ = false;       // Playing, and not acknowledged since that press.
-  std::uint64_t ticketed_ = 0;  // This save needs only to be sent again.
-  bool behind_ = false;         // The latest answer had another place first.
+  PlayLog played_;
   bool superseded_ = false;
   bool erased_ = false;  // Nothing is saved until the next press.
   bool lacks_quorum_ = false;
   bool refused_in_stall_ = false;
   std::uint64_t stalled_after_ = 0;  // The last sequence that was sent before the latest silence.
   std::optional<Time> paused_at_;
-  std::uint64_t stamp_ = 0;      // Of the latest ticket.
+  std::uint64_t stamp_ = 0;
+  Time stamped_at_;
   bool resting_ = false;         // The latest position was wanted in the present pause.
   bool moved_in_pause_ = false;  // So the pause does not date that position.
   RateLimit limit_{20, timing::kSaveGap};

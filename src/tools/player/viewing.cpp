@@ -316,9 +316,12 @@ std::optional<Frame> Viewing::stall_ahead() const {
 
 void Viewing::on_admitted(Time now, const wire::Play& play, const wire::Admitted& admitted) {
   reports_seen_ = admitted.seen;
+  saver_.on_stamp(now, admitted.clock);
   if (id_ == 0) {
     id_ = context_.device.id = admitted.viewing;
-    saver_.begin_at(admitted.frame);
+    // A lecture that is new to the student, or finished, begins at its first frame.
+    if (!play.frame && admitted.frame > context_.host.first_frame(lecture_))
+      saver_.replace(admitted.frame);
     if (!play.frame && admitted.frame > 0) saver_.continue_from(admitted.frame);
     if (const auto stored = saver_.acknowledged()) context_.events.on_continued(now, *stored);
   }
@@ -602,6 +605,7 @@ void Viewing::advance(Time now) {
   if (!screen_.advance(now, buffer_, context_.events)) return;
   supply_.on_shown(now);
   log_.on_shown(due, screen_.last_shown(), first, screen_.position());
+  saver_.on_shown(first, screen_.position());
   if (screen_.position() >= feed_.lecture_frames()) {
     context_.events.on_ended(screen_.last_shown());
     close(now, screen_.position());
@@ -701,7 +705,7 @@ void Viewing::send_save(Time now) {
     wire::Save save = saver_.take(now);
     save.interrupted = std::exchange(interrupted_at_, std::nullopt);
     // The next page reads the last save.
-    save.awaited |= gated() || !watching();
+    save.awaited = gated() || !watching();
     if (reports_seen_) save.seen = log_.take();
     return feed_.send(now, save);
   }

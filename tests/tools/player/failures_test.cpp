@@ -215,7 +215,7 @@ TEST_F(Failures, OnlyAPlayerThatIsPlayingTakesUpATicket) {
   EXPECT_FALSE(a.saves.back().claim);
 }
 
-TEST_F(Failures, AClaimThatNeedsATicketAndTheLastSaveAreAwaited) {
+TEST_F(Failures, TheLastSaveIsAwaitedAndAClaimIsNot) {
   watch(0, 10);
   a.acknowledges = false;
   player->pause(now());
@@ -229,7 +229,8 @@ TEST_F(Failures, AClaimThatNeedsATicketAndTheLastSaveAreAwaited) {
   wait();
   a.admit();
   stream(a, 5);
-  EXPECT_TRUE(a.saves.back().claim && a.saves.back().awaited);
+  EXPECT_TRUE(a.saves.back().claim);
+  EXPECT_FALSE(a.saves.back().awaited);
   a.acknowledge();
   a.acknowledges = true;
   stream(a, 130);
@@ -239,9 +240,14 @@ TEST_F(Failures, AClaimThatNeedsATicketAndTheLastSaveAreAwaited) {
   EXPECT_TRUE(a.saves.back().awaited);
 }
 
-TEST_F(Failures, SavesNameTheirStartAndTheirPressUntilOneIsStored) {
+TEST_F(Failures, SavesNameThePlaceThatTheyContinueAndTheirPressUntilOneIsStored) {
   a.acknowledges = false;
-  watch(100, 25);
+  a.saved_position = 100;
+  make_player();
+  player->play(now(), 7, std::nullopt);
+  wait();
+  a.admit();
+  stream(a, 25);
   player->pause(now());
   wait();
   EXPECT_FALSE(a.saves.back().claim);
@@ -256,7 +262,7 @@ TEST_F(Failures, SavesNameTheirStartAndTheirPressUntilOneIsStored) {
   EXPECT_EQ(a.saves.back().pressed_ago, std::nullopt);
 }
 
-TEST_F(Failures, APressThatIsOverADayOldIsDatedInSeconds) {
+TEST_F(Failures, APressIsDatedHoweverOldItIs) {
   struct : LinkHandler {
     void on_message(Time, LinkId, Encoding, std::string_view) override {}
     void on_close(Time, LinkId) override {}
@@ -264,10 +270,7 @@ TEST_F(Failures, APressThatIsOverADayOldIsDatedInSeconds) {
   player::Context context{client, links, *this, *this, {}, Random(1)};
   player::Saver saver(context, 7);
   saver.press(now());
-  EXPECT_EQ(saver.take(now() + 23h).pressed_s, 0U);
-  const wire::Save save = saver.take(now() + 25h);
-  EXPECT_EQ(save.pressed_ago, std::nullopt);
-  EXPECT_EQ(save.pressed_s, 25h / 1s);
+  EXPECT_EQ(saver.take(now() + 25h).pressed_ago, 25h);
 }
 
 TEST_F(Failures, ASupersededViewingWhosePlaceIsKeptSavesOnWithNoClaim) {

@@ -10,6 +10,7 @@
 namespace convoy::testing {
 
 inline constexpr Frame kLectureFrames = 10'000;
+inline constexpr std::uint64_t kClock = 5000;  // The stamp of each admission.
 
 // An edge that does only what the test tells it, to the viewer that connected last.
 class ScriptedEdge : public ViewerLinkHandler {
@@ -29,7 +30,8 @@ class ScriptedEdge : public ViewerLinkHandler {
                        .viewing = 77,
                        .due_in = plays.back().due_in,
                        .stamp = wire::stamp_of(host.now() - queue),
-                       .standby = standby});
+                       .standby = standby,
+                       .clock = kClock});
   }
   void refuse(wire::RefusalReason reason, Duration retry = 1s) {
     say(wire::Refused{plays.back().request, reason, retry});

@@ -167,6 +167,9 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     } else if (verb == "saved") {
       ASSERT_FALSE(edge.saves.empty());
       EXPECT_EQ(edge.saves.back().position, take<Frame>(line));
+    } else if (verb == "told") {
+      ASSERT_FALSE(edge.saves.empty());
+      expect_fields(edge.saves.back(), line);
     } else if (verb == "dated" || verb == "undated") {
       ASSERT_FALSE(edge.saves.empty());
       EXPECT_EQ(edge.saves.back().paused_ago.has_value(), verb == "dated");
@@ -186,6 +189,18 @@ class Scenarios : public PlayerTest, public ::testing::WithParamInterface<Scenar
     } else {
       ASSERT_THAT(verb, ::testing::AnyOf("connected", "disconnected"));
       EXPECT_EQ(edge.closed != edge.link, verb == "connected");
+    }
+  }
+
+  static void expect_fields(const wire::Save& sent, std::istream& line) {
+    const auto save = nlohmann::json::parse(wire::encode(wire::PlayerMessage(sent)));
+    const auto fields = nlohmann::json::parse(line);
+    for (const auto& [name, value] : fields.items()) {
+      if (name.ends_with("_ms") && value.is_number()) {
+        EXPECT_NEAR(save.value(name, -1000), value.get<int>(), 50) << name;
+      } else {
+        EXPECT_EQ(save.value(name, nlohmann::json()), value) << name;
+      }
     }
   }
 

@@ -2,6 +2,7 @@ import { FRAMES_PER_SECOND, type KeptPlace } from "./protocol.js";
 
 // Places this near to each other are one to a student.
 const SAME_PLACE_FRAMES = 3 * FRAMES_PER_SECOND;
+const MOST_OFFERS = 4;
 
 export interface Offer extends KeptPlace {
   /** Another tab or device has saved it since this one last played. */
@@ -19,12 +20,17 @@ export class OtherPlaces {
 
   /** `kept` has the latest first. `putAway` names viewings. */
   constructor(
-    private readonly lectureFrames: number,
+    private readonly lecture: { first: number; frames: number },
     public kept: KeptPlace[],
     putAway: number[] = [],
   ) {
-    for (const { frame, viewing } of kept.slice(1))
-      if (frame < kept[0]!.frame || putAway.includes(viewing)) this.stale.add(viewing);
+    // A glance at a later moment does not mean that the student has watched that far.
+    let reached: number | undefined;
+    for (const [index, { frame, viewing, glance }] of kept.entries()) {
+      if (frame < (reached ?? 0) || (index > 0 && putAway.includes(viewing)))
+        this.stale.add(viewing);
+      if (!glance) reached ??= frame;
+    }
   }
 
   /** The page's next viewing has not been first yet, so nobody can have overtaken it. */
@@ -39,13 +45,6 @@ export class OtherPlaces {
     this.overtaken = this.ownWasFirst && !ownIsFirst;
   }
 
-  /** Whether the first place is neither the viewing `own`'s, nor the one that it replaces. */
-  isBehind(own?: number, from?: number): boolean {
-    const [first] = this.kept;
-    if (!first || (this.ownWasFirst && !this.overtaken)) return false;
-    return first.viewing !== own && first.frame !== from;
-  }
-
   /** For a student at `position`, in the viewing `own`, which is to replace the place `from`. */
   offers(position: number, own?: number, from?: number): Offer[] {
     const offers: Offer[] = [];
@@ -53,7 +52,7 @@ export class OtherPlaces {
       const { frame, viewing } = place;
       if (viewing === own || frame === from) continue;
       // The start and the end of a lecture are no places to go back to.
-      if (frame === 0 || frame >= this.lectureFrames) continue;
+      if (frame === 0 || frame < this.lecture.first || frame >= this.lecture.frames) continue;
       const taken = [position, ...offers.map((offer) => offer.frame)];
       if (taken.every((other) => Math.abs(frame - other) > SAME_PLACE_FRAMES))
         offers.push({
@@ -62,6 +61,7 @@ export class OtherPlaces {
           stale: this.stale.has(viewing),
         });
     }
-    return offers;
+    // A fifth place is a glance.
+    return offers.length > MOST_OFFERS ? offers.filter(({ glance }) => !glance) : offers;
   }
 }

@@ -75,8 +75,7 @@ export class Place {
   /** For a viewer who is at `position`, or has asked for it. */
   trouble(position: number): PlaceTrouble | undefined {
     if (this.rewoundFrom > position) return { kind: "rewound", from: this.rewoundFrom };
-    if (this.saver.erased) return { kind: "erased" };
-    return this.saver.overdue ? { kind: "unsaved" } : undefined;
+    return this.saver.trouble;
   }
 
   moveTo(frame: number): void {

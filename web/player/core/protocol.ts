@@ -15,6 +15,8 @@ export function nominalPeriod(speed: number): number {
 export interface KeptPlace {
   frame: number;
   viewing: number;
+  /** It has played only briefly, and continued from no place that has played for longer. */
+  glance?: boolean;
 }
 
 /** What the screen has done since the viewing's last such report. */
@@ -32,25 +34,31 @@ export interface Save {
   position: number;
   /** The frame of the `interrupted` that this answers. */
   interrupted?: number;
-  /** Of the player's ticket, or 0. */
+  /** Of the student's latest erasure, as far as the player knows, or 0. */
   epoch: number;
   /** The student has pressed play, is still playing, and has had no acknowledgement since. */
   claim: boolean;
+  /** Of the latest answer, if that was `saved`. */
+  rank?: number;
   /** The frame of the kept place from which the viewing continued, and which it replaces. */
   from?: number;
   /** Names the browser, so that its many viewings push out only its own places. */
   client?: number;
   /** Since the press of play, until a save is stored. */
   pressed_ms?: number;
-  /** In its place after a day. */
-  pressed_s?: number;
   /** It is not to be gathered with routine saves. */
   awaited?: boolean;
   seen?: Seen;
   /** Since the viewing last played. */
   paused_ms?: number;
-  /** Of the latest ticket, or 0. */
+  /** The store's time in the latest admission or ticket, or 0. */
   stamp?: number;
+  /** Since that came. */
+  stamp_ms?: number;
+  /** How many frames the viewing has shown in all. */
+  played?: number;
+  /** Of those that are not stored yet: for each run, its first frame and the one after its last. */
+  runs?: number[];
 }
 
 export interface Play {
@@ -150,6 +158,8 @@ export type EdgeMessage =
       due_in_ms?: number;
       pass?: string;
       stamp?: number;
+      /** A stamp for saves. */
+      clock?: number;
     }
   | { type: "pass"; pass: string; standby?: boolean }
   | { type: "company"; wait_ms?: number }
@@ -165,7 +175,14 @@ export type EdgeMessage =
       /** For a victim: an edge that may have room if the route's have none. */
       also_try?: string;
     }
-  | { type: "saved"; sequence: number; position: number; epoch: number; places?: KeptPlace[] }
+  | {
+      type: "saved";
+      sequence: number;
+      position: number;
+      epoch: number;
+      rank?: number;
+      places?: KeptPlace[];
+    }
   | {
       type: "unsaved";
       sequence: number;

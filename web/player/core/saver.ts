@@ -1,6 +1,7 @@
 import type { Environment } from "./environment.js";
 import { Backoff, RateLimit } from "./pacing.js";
-import { type KeptPlace, LONGEST_DURATION_MS, type Message, type Save } from "./protocol.js";
+import { PlayLog } from "./play-log.js";
+import type { KeptPlace, Message, Save } from "./protocol.js";
 import { QUORUM_RETRY_MS, RECOVERY_MS, SAVE_GAP_MS, SAVE_INTERVAL_MS } from "./timing.js";
 
 /** What makes one player's viewings a single writer to the store, and so never rivals. */
@@ -12,6 +13,7 @@ export interface Device {
   from?: number;
   /** Its acknowledged position, which begins as the stored place from which it continued. */
   stored?: number;
+  played?: PlayLog;
 }
 
 export interface SaverOptions {
@@ -23,16 +25,9 @@ export interface SaverOptions {
 }
 
 /** By both clocks, as the steady one may stand still while the device sleeps. */
-export interface Moment {
+interface Moment {
   at: number;
   wallTime: number;
-}
-
-/** What the student did in another player, from which a viewing takes over with no press. */
-export interface Sitting {
-  pressed: Moment;
-  /** Present if it rests at a place that is still to be saved. */
-  paused?: Moment;
 }
 
 /** Keeps the latest position until the store has acknowledged it. */
@@ -48,9 +43,9 @@ export class Saver {
   lacksQuorum = false;
   /** The edge waits for a save that names this frame. */
   interrupted?: number;
-  lastPress?: Moment;
   private readonly backoff: Backoff;
   private readonly limit = new RateLimit(20, SAVE_GAP_MS);
+  private rank?: number;
   private acknowledgedSequence = 0;
   private wantedAt = 0;
   /** The oldest wish that no acknowledgement has followed. */
@@ -65,7 +60,8 @@ export class Saver {
   private pressedAt?: Moment;
   /** From the first save of a pause, until a seek in it once the sitting has been stored. */
   private paused?: Moment;
-  private stamp = 0;
+  /** The store's time, and when it came. */
+  private stamp?: Moment & { clock: number };
   /** The latest position was wanted in the present pause. */
   private resting = false;
   private refusedInStall = false;
@@ -73,7 +69,7 @@ export class Saver {
   private stalledAfter = 0;
 
   constructor(
-    private readonly environment: Environment,
+    private readonly environment: Pick<Environment, "now" | "wallTime" | "random">,
     private readonly options: SaverOptions,
   ) {
     this.backoff = new Backoff(environment);
@@ -84,8 +80,12 @@ export class Saver {
     return Math.min(this.stored ?? 0, ...this.onTheirWay.keys());
   }
 
+  get device(): Device {
+    return this.options.device;
+  }
+
   get stored(): number | undefined {
-    return this.options.device.stored;
+    return this.device.stored;
   }
 
   /** The store lacks a quorum, by an answer that is no older than the latest stall. */
@@ -101,22 +101,38 @@ export class Saver {
     return this.unsettled !== undefined && this.environment.now() >= this.sendAt;
   }
 
-  get overdue(): boolean {
-    return this.environment.now() > this.waitingSince + RECOVERY_MS;
+  /** Why the student's place is not being saved, once that is worth a word. */
+  get trouble(): { kind: "unsaved" | "erased" } | undefined {
+    if (this.erased) return { kind: "erased" };
+    const overdue = this.environment.now() > this.waitingSince + RECOVERY_MS;
+    return overdue ? { kind: "unsaved" } : undefined;
   }
 
   /** The student has pressed Play, which makes this place the latest. A seek does not. */
   press(): void {
+    if (this.erased) this.device.played = undefined;
     this.superseded = this.erased = this.resting = false;
-    this.pressedAfter = this.options.device.lastSequence;
-    this.pressedAt = this.lastPress = this.moment;
+    this.pressedAfter = this.device.lastSequence;
+    this.pressedAt = this.moment;
     this.paused = undefined;
   }
 
-  /** An erasure, or another device's place, may have come since. */
-  takeOver({ pressed, paused }: Sitting): void {
-    this.pressedAt = this.lastPress = pressed;
-    this.paused = paused;
+  /** Goes on from the same device's saver in the page's other player, which is no press. */
+  takeOver(other: Saver): void {
+    if (other.unsettled !== undefined) this.want(other.unsettled);
+    const { epoch, rank, stamp, acknowledged, superseded, erased } = other;
+    Object.assign(this, { epoch, rank, stamp, acknowledged, superseded, erased });
+    [this.pressedAt, this.paused, this.resting] = [other.pressedAt, other.paused, other.resting];
+  }
+
+  /** An edge has given the store's time, by which later saves are dated. */
+  onStamp(clock: number | undefined): void {
+    if (clock) this.stamp = { clock, ...this.moment };
+  }
+
+  /** The frames from `first` to before `end`. */
+  onShown(first: number, end: number): void {
+    this.played.onShown(first, end);
   }
 
   /** The viewing has not played since that place was acknowledged. Another may have replaced it. */
@@ -132,7 +148,7 @@ export class Saver {
   /** Answers that were held up in a `silence` are as old as those from before it. */
   onStall(silence: boolean): void {
     this.refusedInStall = false;
-    if (silence) this.stalledAfter = this.options.device.lastSequence;
+    if (silence) this.stalledAfter = this.device.lastSequence;
   }
 
   sentSinceSilence(sequence: number): boolean {
@@ -166,21 +182,21 @@ export class Saver {
     const now = this.environment.now();
     if (this.unsettled === undefined || !this.limit.take(now)) return undefined;
     this.sendAt = now + RECOVERY_MS;
-    this.awaited = ++this.options.device.lastSequence;
+    this.awaited = ++this.device.lastSequence;
     const { awaited: sequence, unsettled: position, interrupted, epoch } = this;
     this.interrupted = undefined;
     this.onTheirWay.set(position, sequence);
     const { client, device } = this.options;
     const save = { sequence, position, interrupted, epoch, claim: this.claims, client };
-    const pressed = this.since(this.pressedAt);
-    const recent = (ms?: number) => (ms! <= LONGEST_DURATION_MS ? ms : undefined);
     return {
       ...save,
+      rank: this.rank,
       from: device.from,
-      pressed_ms: recent(pressed),
-      pressed_s: pressed! > LONGEST_DURATION_MS ? Math.floor(pressed! / 1000) : undefined,
-      paused_ms: recent(this.since(this.paused)),
-      stamp: this.stamp,
+      pressed_ms: this.since(this.pressedAt),
+      paused_ms: this.since(this.paused),
+      stamp: this.stamp?.clock ?? 0,
+      stamp_ms: this.since(this.stamp),
+      ...this.played.report(sequence),
     };
   }
 
@@ -194,8 +210,8 @@ export class Saver {
     this.lacksQuorum = answer.type === "unsaved" && answer.reason === "no_quorum";
     this.refusedInStall ||= this.lacksQuorum && this.sentSinceSilence(answer.sequence);
     if (answer.type === "ticket") {
-      this.stamp = answer.stamp ?? 0;
-      // A page that has stopped playing leaves the ticket unused, and saves without claiming.
+      this.onStamp(answer.stamp);
+      // Only a page that still plays may save after an erasure of which it did not know.
       if (this.claims) this.epoch = Math.max(this.epoch, answer.epoch);
     } else if (!this.lacksQuorum && answer.sequence >= this.acknowledgedSequence) {
       this.onVerdict(answer);
@@ -216,6 +232,10 @@ export class Saver {
     return Math.round(Math.max(at - then.at, wallTime - then.wallTime));
   }
 
+  private get played(): PlayLog {
+    return (this.device.played ??= new PlayLog());
+  }
+
   private get claims(): boolean {
     return this.pressedAt !== undefined && this.options.playing();
   }
@@ -233,14 +253,16 @@ export class Saver {
     if (this.erased) this.giveUp();
     if (!stored) return;
     this.acknowledgedSequence = sequence;
+    this.rank = first ? answer.rank : undefined;
+    this.played.onStored(sequence);
     this.epoch = Math.max(this.epoch, epoch);
-    this.options.device.from = undefined;
+    this.device.from = undefined;
     for (const [frame, sent] of this.onTheirWay) {
       if (sent === sequence) this.acknowledged = frame;
       if (sent <= sequence) this.onTheirWay.delete(frame);
     }
     if (first) this.acknowledged = answer.position;
-    this.options.device.stored = this.acknowledged ?? this.stored;
+    this.device.stored = this.acknowledged ?? this.stored;
     if (sequence === this.awaited) this.unsettled = undefined;
     this.waitingSince = this.unsettled === undefined ? Infinity : this.environment.now();
   }

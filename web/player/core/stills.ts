@@ -102,7 +102,7 @@ export class Stills implements LinkEvents {
     const edges = this.routes.choose(frame, NORMAL_SPEED);
     const edge = edges[this.failures % edges.length];
     if (!edge || now < this.retryAt || !this.dials.take(now)) return;
-    // Unlike a start, a seek takes no ticket for the student's position.
+    // Unlike a start, a seek does not look up the student's position.
     const link = new Link(
       environment,
       edge,

@@ -19,7 +19,7 @@ import {
 } from "./protocol.js";
 import type { Refusal } from "./requester.js";
 import type { Routes } from "./routes.js";
-import { type Device, Saver, type SaverOptions, type Sitting } from "./saver.js";
+import { type Device, Saver, type SaverOptions } from "./saver.js";
 import { ScreenLog } from "./screen-log.js";
 import { Supply } from "./supply.js";
 import {
@@ -63,11 +63,10 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   first?: number;
   /** The kept place from which it continues, if that may not be where it starts. */
   from?: () => number | undefined;
-  /** Whether it needs a ticket to go first, as far as the page knows. */
-  isBehind?: (from?: number) => boolean;
   /** When the student asked to play, if that was before now. */
   actedAt?: number;
-  sitting?: Sitting;
+  /** Of the page's other player, from which it goes on with no press. */
+  earlier?: Saver;
   speed: number;
   limits: BufferLimits;
   /** That of the viewing which the student has just left, and so their place in the cluster. */
@@ -136,13 +135,9 @@ export class Viewing implements FeedListener {
     this.feed = options.feed ?? new Feed(environment, routes, lecture.frames, this);
     this.feed.listener = this;
     this.saver = new Saver(environment, { ...options, playing: () => !this.paused });
-    this.saver.press();
+    if (options.earlier) this.saver.takeOver(options.earlier);
+    else this.saver.press();
     this.place = new Place(this.saver, this.supply, routes.path);
-    if (options.sitting) this.saver.takeOver(options.sitting);
-    if (options.sitting?.paused) {
-      this.mode = "paused";
-      this.place.shownAny = true;
-    }
     this.ladder =
       options.ladder ?? new Ladder(lecture.renditions ?? [], lecture.key_interval, routes.path);
     this.playhead = this.place.playhead;
@@ -226,11 +221,6 @@ export class Viewing implements FeedListener {
   get resting(): boolean {
     const idle = this.paused && !this.jump && this.saver.unsettled === undefined;
     return idle && this.options.mayStayConnected?.() === false;
-  }
-
-  /** A refused one waits for Play, unless the viewing began in a pause in order to save a place. */
-  private get repeatsJump(): boolean {
-    return !this.paused || (this.id === 0 && !this.stopped && !!this.options.sitting?.paused);
   }
 
   /** It is about to make no request that the cluster owes it. */
@@ -403,14 +393,14 @@ export class Viewing implements FeedListener {
     if (now >= this.actedAt + SHOW_BY_MS) this.playMeanwhile();
     if (!this.jump) {
       if (!this.stopped && now >= this.askAt) this.keepFed();
-    } else if (this.repeatsJump && isRefused(this.jump) && now >= this.jump.due) {
+    } else if (!this.paused && isRefused(this.jump) && now >= this.jump.due) {
       if (this.booking) this.beginJump(this.booking);
       else this.askJump(this.jump);
     }
     if (this.saver.sendDue) this.sendSave();
     if (this.standsIdle) this.feed.reclaimPlace(this.position, !this.paused);
     this.feed.advance();
-    const asksAgain = this.jump ? this.repeatsJump : this.supply.lost || this.askAt > now;
+    const asksAgain = this.jump ? !this.paused : this.supply.lost || this.askAt > now;
     if (!asksAgain && !this.feed.asking) this.feed.stopAskingAgain();
   }
 
@@ -434,6 +424,7 @@ export class Viewing implements FeedListener {
 
   onAdmitted(play: Play, admitted: Message<"admitted">): void {
     if (this.id === 0) this.onBegun(play, admitted);
+    this.saver.onStamp(admitted.clock);
     this.missed = [];
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
@@ -682,7 +673,7 @@ export class Viewing implements FeedListener {
     // A lecture that is new to the student, or finished, begins at its first frame.
     if (continues) device.stored = frame > first ? frame : undefined;
     else if (device.id === undefined) device.stored = from?.();
-    if (device.id === undefined) device.from = continues ? frame : (from?.() ?? frame);
+    if (device.id === undefined) device.from = device.stored;
     this.id = device.id = viewing;
   }
 
@@ -944,6 +935,7 @@ export class Viewing implements FeedListener {
     if (!advanced) return;
     this.supply.onShown(now);
     this.log.onShown(now, position, this.playhead.position, this.playhead.period);
+    this.saver.onShown(position, this.playhead.position);
     if (this.ended) return this.pause();
     if (this.place.run !== "starting") return;
     this.place.run = "under way";
@@ -1082,9 +1074,8 @@ export class Viewing implements FeedListener {
     if (this.feed.edge !== undefined) {
       const save = this.saver.take();
       if (!save) return;
-      // A ticket that comes after a pause is of no use, and the next page reads the last save.
-      const needsTicket = save.claim && this.options.isBehind?.(save.from);
-      const awaited = this.place.gated || needsTicket || this.stopped || undefined;
+      // The next page reads the last save.
+      const awaited = this.place.gated || this.stopped || undefined;
       this.feed.save({
         ...save,
         awaited,

@@ -1,15 +1,27 @@
 import type Hls from "hls.js";
-import { type Api, delay, firstFrame, HttpError, type Lecture, resumedAt } from "../api.js";
+import {
+  type Api,
+  continuable,
+  delay,
+  firstFrame,
+  HttpError,
+  type Lecture,
+  resumedAt,
+} from "../api.js";
 import { linkToCopy } from "../copies.js";
+import type { Offer, OtherPlaces } from "../core/other-places.js";
 import { Backoff } from "../core/pacing.js";
+import type { PlaceTrouble } from "../core/place.js";
 import { FRAMES_PER_SECOND, NORMAL_SPEED } from "../core/protocol.js";
-import type { Moment, Sitting } from "../core/saver.js";
+import type { Device, Saver } from "../core/saver.js";
 import { TOKEN_CHECK_MS } from "../session.js";
 import { messageForFinalError } from "../ui/messages.js";
 import { WORDS } from "../words/words.js";
 import type { HlsLibrary } from "./hls-library.js";
+import { PlainViewing } from "./plain-viewing.js";
 
 const RETRY_MS = 2000;
+const TICK_MS = 250;
 // The copies are being made, or another link will do.
 const NO_COPY_NOW = [409, 410];
 // hls.js would try every other size of picture first, under the same link.
@@ -19,14 +31,20 @@ export interface PlainOptions {
   /** Absent until the store has said where the student left off. */
   frame?: number;
   playing: boolean;
-  /** The student's last press of Play, if the usual player knows of one. */
-  pressed?: Moment;
+  /** The kept place from which it continues. */
+  from?: number;
+  /** The usual player's, if that has begun a viewing. This one goes on with it. */
+  earlier?: Saver;
+  others: OtherPlaces;
+  /** See `Save`. */
+  client?: number;
   /** The language of the captions that show, if any do. */
   captions?: string;
   library: HlsLibrary;
   /** Ends it. */
   signal: AbortSignal;
   onEvent: (type: string) => void;
+  onTick: () => void;
   /** The copies are there, and `lecture` is up to date. */
   onLinked: () => void;
   onTrouble: (message: string) => void;
@@ -34,19 +52,14 @@ export interface PlainOptions {
   onReplaced: () => void;
 }
 
-function now(): Moment {
-  return { at: performance.now(), wallTime: Date.now() };
-}
-
-/** Plays HLS in the browser's own player, where Convoy's cannot run. It saves no place. */
+/** Plays HLS in the browser's own player, where Convoy's cannot run. */
 export class PlainPlayer {
   private hls?: Hls;
   /** The video cannot be asked or told anything meanwhile, so `options` has its state. */
   private loading = true;
   /** The video is being told to play on after a load, which is no press. */
   private goingOn = false;
-  private pausedAt = now();
-  private beganAt?: number;
+  private viewing: PlainViewing;
 
   constructor(
     private readonly video: HTMLVideoElement,
@@ -55,15 +68,26 @@ export class PlainPlayer {
     private readonly options: PlainOptions,
   ) {
     const { signal } = options;
-    this.beganAt = options.frame;
-    video.addEventListener("play", () => this.goingOn || (options.pressed = now()), { signal });
-    video.addEventListener("pause", () => (this.pausedAt = now()), { signal });
+    const { earlier } = options;
+    const device = earlier?.device ?? { lastSequence: 0 };
+    if (device.id === undefined) device.from = continuable(lecture, options.from);
+    this.viewing = this.beginViewing(device);
+    if (earlier) this.saver.takeOver(earlier);
+    else if (options.playing) this.saver.press();
+    video.addEventListener("play", () => this.goingOn || this.saver.press(), { signal });
+    video.addEventListener("timeupdate", () => this.follow(), { signal });
+    video.addEventListener("seeking", () => this.onSeeking(), { signal });
+    video.addEventListener("pause", () => this.savePlace(), { signal });
     for (const type of ["play", "pause", "ended", "playing"])
       video.addEventListener(type, () => options.onEvent(type), { signal });
     video.addEventListener("loadedmetadata", () => this.onLoaded(), { signal });
     const renewals = setInterval(() => api.renewTokenIfExpiring(), TOKEN_CHECK_MS);
+    const ticks = setInterval(options.onTick, TICK_MS);
     signal.addEventListener("abort", () => {
       clearInterval(renewals);
+      clearInterval(ticks);
+      this.follow();
+      this.viewing.stop(this.position);
       this.detach();
     });
     void this.run();
@@ -76,7 +100,9 @@ export class PlainPlayer {
   /** A frame of the lecture. The video's own times begin at its trim. */
   get position(): number {
     if (this.loading) return this.options.frame ?? firstFrame(this.lecture);
-    return firstFrame(this.lecture) + Math.round(this.video.currentTime * FRAMES_PER_SECOND);
+    const { lecture, video } = this;
+    const frame = firstFrame(lecture) + Math.round(video.currentTime * FRAMES_PER_SECOND);
+    return video.ended ? lecture.frames : Math.min(frame, lecture.frames);
   }
 
   /** The position, unless that is still to be looked up. */
@@ -84,9 +110,18 @@ export class PlainPlayer {
     return this.options.frame === undefined ? undefined : this.position;
   }
 
-  get sitting(): Sitting {
-    const unsaved = this.paused && this.ownPlace !== this.beganAt;
-    return { pressed: this.options.pressed ?? now(), paused: unsaved ? this.pausedAt : undefined };
+  get saver(): Saver {
+    return this.viewing.saver;
+  }
+
+  get placeTrouble(): PlaceTrouble | undefined {
+    return this.saver.trouble;
+  }
+
+  /** The student's other places, the latest first. */
+  get offers(): Offer[] {
+    const { acknowledged = this.position, device } = this.saver;
+    return this.options.others.offers(acknowledged, device.id, device.from);
   }
 
   get captions(): string | undefined {
@@ -96,19 +131,75 @@ export class PlainPlayer {
 
   seek(frame: number): void {
     this.options.frame = frame;
-    if (!this.loading) this.video.currentTime = this.wantedTime;
+    if (this.loading) return this.savePlace();
+    this.follow();
+    this.video.currentTime = this.wantedTime;
+    this.onSeeking();
+  }
+
+  savePlace(): void {
+    this.follow();
+    if (this.ownPlace !== undefined) this.viewing.save(this.position);
+  }
+
+  /** After an erasure. */
+  saveAgain(): void {
+    this.saver.press();
+    this.savePlace();
+  }
+
+  /** Another viewing begins there, so the place that is left is kept too. */
+  takeOffer(frame: number): void {
+    this.follow();
+    this.saver.endRest();
+    // It tells the save from a retry, which brings back no place that was replaced.
+    if (this.paused && this.saver.acknowledged !== undefined)
+      this.saver.device.from = this.position;
+    this.viewing.stop(this.position);
+    this.options.others.leaveViewing();
+    this.viewing = this.beginViewing({ lastSequence: 0, from: frame });
+    this.saver.press();
+    this.seek(frame);
+  }
+
+  /** For the usual player, which goes on with this viewing. */
+  handOver(): Saver {
+    this.follow();
+    this.viewing.stop(this.position, { takenOver: true });
+    return this.saver;
   }
 
   async play(): Promise<void> {
-    if (this.paused) this.options.pressed = now();
+    if (this.paused) this.saver.press();
     this.options.playing = true;
     if (!this.loading) await this.video.play();
   }
 
   pause(): void {
-    if (!this.paused) this.pausedAt = now();
     this.options.playing = false;
     this.video.pause();
+    this.savePlace();
+  }
+
+  private beginViewing(device: Device): PlainViewing {
+    const { client, others } = this.options;
+    const viewing: PlainViewing = new PlainViewing(this.api, this.lecture.id, {
+      device,
+      client,
+      playing: () => !this.paused,
+      onPlaces: (places, first) => viewing === this.viewing && others.learn(places, first),
+    });
+    return viewing;
+  }
+
+  private follow(): void {
+    if (this.loading || this.video.seeking) this.viewing.onJumped(this.position);
+    else this.viewing.onPlayed(this.position);
+  }
+
+  private onSeeking(): void {
+    this.viewing.onJumped(this.position);
+    this.savePlace();
   }
 
   private get wantedTime(): number {
@@ -118,6 +209,7 @@ export class PlainPlayer {
   private onLoaded(): void {
     this.loading = false;
     this.video.currentTime = this.wantedTime;
+    this.viewing.onJumped(this.position);
     for (const track of Array.from(this.video.textTracks))
       if (track.language === this.options.captions) track.mode = "showing";
     if (!this.options.playing) return;
@@ -163,7 +255,10 @@ export class PlainPlayer {
     const { api, lecture, options } = this;
     const { places } = await api.start(lecture.id, NORMAL_SPEED);
     options.signal.throwIfAborted();
-    if (places) options.frame ??= this.beganAt = resumedAt(lecture, places[0]?.frame);
+    if (!places || options.frame !== undefined) return;
+    options.frame = resumedAt(lecture, places[0]?.frame);
+    this.saver.device.from = continuable(lecture, places[0]?.frame);
+    options.others.learn(places, false);
   }
 
   private async playUntilFailure(link: string): Promise<void> {

@@ -95,7 +95,7 @@ export class Controls implements Commands {
     this.copyButtons = new CopyButtons(this.part("download"), this.part("television"), this.notice);
     this.placeNotice = new PlaceNotice(placeLine);
     this.offers = new Offers(this.part("offers"), this.part("places"), (frame) => {
-      owner.session?.takeOffer(frame);
+      (owner.plain ?? owner.session)?.takeOffer(frame);
       owner.play();
     });
     this.speed.append(...SPEEDS.map((speed) => new Option(`${speed / 100}×`, String(speed))));
@@ -113,6 +113,7 @@ export class Controls implements Commands {
     const inUse = this.scrubber.inUse || this.settings.open;
     const { muted, volume, captions } = this.preferences;
     const paused = session?.paused ?? true;
+    const offers = (plain ?? session)?.offers ?? [];
     const flags = {
       ready: session !== undefined,
       plain: plain !== undefined,
@@ -132,7 +133,7 @@ export class Controls implements Commands {
       captioned: captions,
       "has-captions": Boolean(session?.lecture.captions),
       multilingual: (session?.lecture.caption_tracks?.length ?? 0) > 1,
-      "has-offers": Boolean(session?.offers.length),
+      "has-offers": offers.length > 0,
       "has-sound": Boolean(session?.lecture.sound),
       "sound-only": session?.soundOnly === true,
     };
@@ -149,8 +150,8 @@ export class Controls implements Commands {
     setAttribute(this.part("cc"), "aria-pressed", String(captions));
     this.volume.valueAsNumber = muted ? 0 : volume;
     this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
-    this.placeNotice.render(session);
-    this.offers.render(session);
+    this.placeNotice.render(plain ?? session);
+    this.offers.render(offers, session);
     this.copyButtons.render(api, (plain ?? session)?.lecture);
     if (flags.reading && presentation) this.contents.render(session!, presentation.captions);
     if (session) return this.renderLecture(session);

@@ -28,9 +28,9 @@ export class Offers {
     toggle.onclick = () => this.flip();
   }
 
-  render(session: Session | undefined): void {
-    this.offers = session?.offers ?? [];
-    const { offers, open } = this;
+  render(offers: Offer[], session: Session | undefined): void {
+    this.offers = offers;
+    const { open } = this;
     setAttribute(this.toggle, "aria-expanded", String(open));
     this.line.classList.toggle("shown", open);
     setText(this.line.querySelector("p")!, open ? this.words() : "");

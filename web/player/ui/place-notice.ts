@@ -4,6 +4,8 @@ import { WORDS } from "../words/words.js";
 import { Notice, type NoticeOptions } from "./notice.js";
 import { formatTime } from "./time.js";
 
+type Playback = Pick<Session, "placeTrouble" | "saveAgain" | "seek">;
+
 /** Says what is wrong with the student's place, on a line that other messages cannot take. */
 export class PlaceNotice {
   private readonly notice: Notice;
@@ -14,24 +16,24 @@ export class PlaceNotice {
     this.notice = new Notice(box);
   }
 
-  render(session: Session | undefined): void {
-    const trouble = session?.viewing?.placeTrouble;
+  render(playback: Playback | undefined): void {
+    const trouble = playback?.placeTrouble;
     const saying = JSON.stringify(trouble ?? "");
     if (saying === this.said) return;
     this.said = saying;
     if (!trouble) return this.notice.hide();
     this.box.classList.toggle("quiet", trouble.kind !== "rewound");
-    this.notice.show(WORDS[trouble.kind], { action: this.remedy(trouble, session) });
+    this.notice.show(WORDS[trouble.kind], { action: this.remedy(trouble, playback) });
   }
 
-  private remedy(trouble: PlaceTrouble, session: Session): NoticeOptions["action"] {
+  private remedy(trouble: PlaceTrouble, playback: Playback): NoticeOptions["action"] {
     if (trouble.kind === "erased")
-      return { label: WORDS.saveAgain, run: () => session.saveAgain() };
+      return { label: WORDS.saveAgain, run: () => playback.saveAgain() };
     if (trouble.kind !== "rewound") return undefined;
     const run = (): void => {
       // If the seek is refused, it must be on offer again.
       this.said = "";
-      session.seek(trouble.from);
+      playback.seek(trouble.from);
     };
     return { label: WORDS.returnTo(formatTime(trouble.from)), run };
   }

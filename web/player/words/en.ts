@@ -38,7 +38,7 @@ export const en = {
   copied: "Link copied.",
   copiedForTelevision: "Link copied. It works for up to six hours, in any player that takes HLS.",
   noCopy: "That isn’t available right now. Try again in a few minutes.",
-  plain: "The usual player can’t run here. This simpler one doesn’t save your place.",
+  plain: "The usual player can’t run here, so this is a simpler one.",
   cannotFloat: "The browser didn’t open the picture in a window of its own.",
 
   // The player's controls.
@@ -95,6 +95,8 @@ export const en = {
   moreFound: "More lectures match. Add a word to narrow the search.",
   continueWatching: "Continue watching",
   watched: "Watched",
+  partlyWatched: "Partly watched",
+  progressUnknown: "Your progress can’t be looked up right now.",
   left: (time: string) => `${time} left`,
   noSound: "No sound",
   opensOn: (date: string) => `Opens for students on ${date}`,

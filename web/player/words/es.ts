@@ -50,7 +50,7 @@ export const es: Words = {
   copiedForTelevision:
     "Enlace copiado. Funciona hasta seis horas, en cualquier reproductor que admita HLS.",
   noCopy: "No está disponible en este momento. Inténtalo de nuevo en unos minutos.",
-  plain: "El reproductor habitual no funciona aquí. Este, más sencillo, no guarda por dónde vas.",
+  plain: "El reproductor habitual no funciona aquí, así que se usa uno más sencillo.",
   cannotFloat: "El navegador no abrió la imagen en una ventana aparte.",
 
   // The player's controls.
@@ -107,6 +107,8 @@ export const es: Words = {
   moreFound: "Hay más clases que coinciden. Añade una palabra para acotar la búsqueda.",
   continueWatching: "Seguir viendo",
   watched: "Vista",
+  partlyWatched: "Vista en parte",
+  progressUnknown: "Ahora mismo no se puede consultar tu progreso.",
   left: (time) => `Quedan ${time}`,
   noSound: "Sin sonido",
   opensOn: (date) => `Se abre a los estudiantes el ${date}`,

@@ -50,7 +50,7 @@ export const pt: Words = {
   copiedForTelevision:
     "Link copiado. Ele funciona por até seis horas, em qualquer player que aceite HLS.",
   noCopy: "Isso não está disponível agora. Tente de novo em alguns minutos.",
-  plain: "O player habitual não funciona aqui. Este, mais simples, não salva onde você parou.",
+  plain: "O player habitual não funciona aqui, por isso este é mais simples.",
   cannotFloat: "O navegador não abriu a imagem em uma janela própria.",
 
   // The player's controls.
@@ -107,6 +107,8 @@ export const pt: Words = {
   moreFound: "Há mais aulas com esse resultado. Acrescente uma palavra para refinar a busca.",
   continueWatching: "Continuar assistindo",
   watched: "Assistida",
+  partlyWatched: "Assistida em parte",
+  progressUnknown: "Não é possível consultar seu progresso agora.",
   left: (time) => `Faltam ${time}`,
   noSound: "Sem som",
   opensOn: (date) => `Abre para os alunos em ${date}`,

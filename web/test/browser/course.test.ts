@@ -92,8 +92,8 @@ test("it shows how far the student is, on another device too, and offers to cont
   const { page } = viewer;
   await page.locator("#lectures").getByText(HEBREW).click();
   await viewer.watch(1);
-  await page.keyboard.press("End");
-  await viewer.pauseAndSave();
+  await page.evaluate(() => (player.playbackRate = 2));
+  await viewer.until(() => player.diagnostics?.saved === player.duration);
   await page.locator("#lectures").getByText("Algebra").click();
   await viewer.watch(1);
   await page.evaluate(() => (player.pause(), (player.currentTime = 45)));
@@ -102,6 +102,7 @@ test("it shows how far the student is, on another device too, and offers to cont
   const phone = await open(t, { student: "ana", width: 390 });
   for (const device of [page, phone.page]) {
     await device.locator("#begun").getByText("0:15 left").waitFor();
+    await device.locator("#lectures").getByText("Watched", { exact: true }).waitFor();
     assert.deepEqual(await device.locator("#lectures .progress").allTextContents(), [
       "0:15 left",
       "Watched",

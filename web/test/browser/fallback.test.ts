@@ -110,7 +110,12 @@ test("once WebSockets work again, the usual player goes on from there and saves"
 });
 
 /** HLS plays, and WebSockets have just begun to work. Plays for these `reasons` find no room. */
-async function aboutToReturn(t: TestContext, student: string, reasons: string[]): Promise<Viewer> {
+async function aboutToReturn(
+  t: TestContext,
+  student: string,
+  reasons: string[],
+  before?: (viewer: Viewer) => Promise<void>,
+): Promise<Viewer> {
   const script = `window.refusals = 0;
   window.WebSocket = class extends WebSocket {
     constructor(address, protocols) {
@@ -122,6 +127,7 @@ async function aboutToReturn(t: TestContext, student: string, reasons: string[])
     }
     send(text) {
       const { reason, request } = JSON.parse(text);
+      if (reason === "seek") window.probes++;
       if (window.room || !${JSON.stringify(reasons)}.includes(reason)) return super.send(text);
       refusals++;
       const data = JSON.stringify({ type: "refused", request, reason: "no_slot", retry_ms: 500 });
@@ -131,6 +137,7 @@ async function aboutToReturn(t: TestContext, student: string, reasons: string[])
   const viewer = await open(t, student, script);
   await viewer.page.locator("#start").click();
   await loadedAt(viewer);
+  await before?.(viewer);
   await viewer.page.evaluate("window.firstPlain = player.plain; window.allowed = true");
   return viewer;
 }
@@ -142,20 +149,31 @@ test("it plays on while the cluster has no room for the usual player", async (t)
   assert(await page.evaluate("player.plain === firstPlain && !player.paused"));
 });
 
-test("it plays again if the room is gone when the usual player asks", async (t) => {
+test("it plays again, and stays, if the room is gone when the usual player asks", async (t) => {
   const { page } = await aboutToReturn(t, "fay", ["start"]);
   await until(page, "refusals > 0 && player.plain !== undefined && !player.paused");
+  await page.evaluate("window.secondPlain = player.plain; window.room = true");
+  // Past the time of another probe.
+  await page.evaluate("player.currentTime = 0");
+  await until(page, "player.currentTime > 12");
+  assert(await page.evaluate("player.plain === secondPlain"));
 });
 
-test("but not in a pause, where it asks until it can save the place", async (t) => {
-  const { page } = await aboutToReturn(t, "tia", ["start"]);
-  await page.evaluate("player.pause(); player.currentTime = 40");
-  await until(page, "player.session && (window.first = player.session)");
-  await until(page, "refusals > 3 || player.session !== first");
-  assert(await page.evaluate("player.session === first"));
-  await page.evaluate("window.room = true");
-  await until(page, "player.diagnostics?.saved === 40");
-  assert(await page.evaluate("player.session === first && player.paused"));
+test("a return in a pause waits until the place is saved, and needs no room for that", async (t) => {
+  const viewer = await aboutToReturn(t, "tia", ["start"], async ({ page }) => {
+    await until(page, "player.plain.saver.acknowledged");
+    await page.route(/\/place\?/, (route) => route.abort());
+    await page.evaluate("player.pause(); player.currentTime = 40");
+  });
+  const { page } = viewer;
+  await page.getByText("isn’t being saved").waitFor();
+  await page.evaluate("window.probes = 0");
+  await until(page, "probes > 1 || !player.plain");
+  assert(await page.evaluate("player.plain !== undefined"));
+  await page.unrouteAll();
+  await until(page, "player.session");
+  assert.deepEqual(await storedFrames(viewer), [1000]);
+  assert(await page.evaluate("player.paused && player.currentTime === 40"));
 });
 
 test("the usual player takes over what was chosen in the browser's controls", async (t) => {
@@ -260,19 +278,60 @@ async function storedFrames({ page }: Viewer): Promise<number[]> {
   );
 }
 
-/** HLS plays, and goes on until the page sets `allowed`. */
+/** HLS plays and has saved, and goes on until the page sets `allowed`. */
 async function playingOnHls(t: TestContext, student: string): Promise<Viewer> {
   const viewer = await open(t, student, NO_SOCKETS);
   await viewer.page.locator("#start").click();
-  await until(viewer.page, "player.plain && player.currentTime > 0.2");
+  await until(viewer.page, "player.plain?.saver.acknowledged");
   return viewer;
 }
 
-test("a place that was reached on HLS is saved at a return in a pause", async (t) => {
+test("a browser with no decoders saves its place and what it has played", async (t) => {
+  const viewer = await open(t, "uma", NO_DECODER);
+  await loadedAt(viewer);
+  assert.deepEqual(await storedFrames(viewer), []);
+  const { page } = viewer;
+  const watched = `player.api.json("places?lectures=${lecture}").then(({ places }) => !!places[${lecture}].watched)`;
+  await page.evaluate("player.play()");
+  await until(page, "player.plain.saver.acknowledged");
+  await page.evaluate("player.currentTime = 59");
+  await until(page, "player.plain.saver.acknowledged === player.plain.lecture.frames");
+  assert.equal(await page.evaluate(watched), false);
+  await page.locator("#plain").evaluate((video: HTMLVideoElement) => {
+    Object.assign(video, { currentTime: 0, playbackRate: 8 });
+    return video.play();
+  });
+  await until(page, watched);
+  await page.evaluate("player.pause(); player.currentTime = 40");
+  await until(page, "player.plain.saver.acknowledged === 1000");
+  await page.reload();
+  assert.equal(await loadedAt(viewer), 40);
+  await page.evaluate("player.play()");
+  await until(page, "player.plain.saver.acknowledged");
+  assert.equal((await storedFrames(viewer)).length, 1);
+});
+
+test("there too a link leaves the saved place on offer, and so does taking that", async (t) => {
+  const laptop = await open(t, "val", "", 'start="30"');
+  await laptop.play();
+  const there = await laptop.pauseAndSave();
+  const viewer = await open(t, "val", NO_DECODER, 'start="5"');
+  const { page } = viewer;
+  await loadedAt(viewer);
+  await page.evaluate("player.play()");
+  await until(page, "player.plain.saver.acknowledged");
+  await page.evaluate("player.pause(); player.currentTime = 10");
+  await page.getByRole("button", { name: `Continue from 0:${Math.floor(there)}` }).click();
+  await until(page, `player.plain.saver.acknowledged > ${25 * there}`);
+  await page.getByRole("button", { name: "Continue from 0:10" }).waitFor();
+  assert.deepEqual((await storedFrames(viewer)).slice(1), [250]);
+});
+
+test("a return in a pause goes on with the same place", async (t) => {
   const viewer = await playingOnHls(t, "pia");
   const { page } = viewer;
   await page.evaluate("player.pause(); player.currentTime = 40; window.allowed = true");
-  await until(page, "player.diagnostics?.saved === 40");
+  await until(page, "player.session");
   assert.deepEqual(await storedFrames(viewer), [1000]);
   assert(await page.evaluate("player.paused"));
   await page.evaluate("player.play()");
@@ -284,11 +343,12 @@ test("a place that was reached on HLS is saved at a return in a pause", async (t
 test("that place stays behind one that another device has saved since the pause", async (t) => {
   const viewer = await playingOnHls(t, "quin");
   await viewer.page.evaluate("player.pause(); player.currentTime = 40");
+  await until(viewer.page, "player.plain.saver.acknowledged === 1000");
   const laptop = await open(t, "quin", "", 'start="20"');
   await laptop.play();
   const saved = await laptop.pauseAndSave();
   await viewer.page.evaluate("window.allowed = true");
-  await until(viewer.page, "player.diagnostics?.saved === 40");
+  await until(viewer.page, "player.session");
   assert.deepEqual(await storedFrames(viewer), [Math.round(saved * 25), 1000]);
 });
 
@@ -297,15 +357,18 @@ test("a return is no press, and so does not undo an erasure", async (t) => {
   const { page } = viewer;
   await cluster.convoy("positions", "erase", "rui");
   await page.evaluate("player.currentTime = 0; window.allowed = true");
-  await until(page, "player.session?.viewing?.saver.erased || player.diagnostics?.saved");
+  await until(page, "player.session?.viewing?.place.shownAny && player.session.saver.erased");
   assert.deepEqual(await storedFrames(viewer), []);
 });
 
 test("but a press in the browser's controls since the erasure counts", async (t) => {
-  const { page } = await playingOnHls(t, "sol");
+  const viewer = await playingOnHls(t, "sol");
+  const { page } = viewer;
   await page.evaluate("player.pause()");
   await cluster.convoy("positions", "erase", "sol");
   await page.locator("#plain").evaluate((video: HTMLVideoElement) => video.play());
   await page.evaluate("window.allowed = true");
-  await until(page, "player.diagnostics?.saved");
+  await viewer.watch(1);
+  const saved = await viewer.pauseAndSave();
+  assert.deepEqual(await storedFrames(viewer), [Math.round(saved * 25)]);
 });

@@ -10,6 +10,10 @@ import { chromiumOnly, launchBrowser, PATIENCE_MS, Viewer } from "./viewer.js";
 
 const CAPTIONS = "WEBVTT\n\n00:00.000 --> 00:30.000\nAn early cue\n";
 
+// The page's viewings tell of a minute's play, and so none is a glance.
+const LONG_VIEWINGS = `const write = JSON.stringify;
+  JSON.stringify = (value) => write(value, (name, field) => (name === "played" ? 1500 : field))`;
+
 let cluster: Cluster;
 let browser: Browser;
 let lecture: number;
@@ -152,13 +156,14 @@ test("a laptop's offer follows the phone, while it plays on and once it is pause
 });
 
 for (const [storage, script] of Object.entries({
-  "its storage": undefined,
+  "its storage": "",
   "no storage": `Object.defineProperty(window, "localStorage", { get: () => undefined })`,
 })) {
   test(`ten reloads of a link, with ${storage}, leave another device's place`, async (t) => {
     const token = await newToken();
-    const there = await leaveOffAt(await embed(t, `lecture="3" token="${token}"`), 900);
-    const viewer = await embed(t, `lecture="3" token="${token}"`, { script });
+    const attributes = `lecture="3" token="${token}"`;
+    const there = await leaveOffAt(await embed(t, attributes, { script: LONG_VIEWINGS }), 900);
+    const viewer = await embed(t, attributes, { script: `${LONG_VIEWINGS}; ${script}` });
     for (let load = 1; load <= 10; load++) {
       await leaveOffAt(viewer, 60 * load);
       await viewer.page.reload();
@@ -197,7 +202,7 @@ test("offers can be put away, brought back and taken with the keyboard", async (
 
 test("a place that was passed or put away waits behind the bookmark", async (t) => {
   const token = await newToken();
-  const viewer = await embed(t, `lecture="3" token="${token}"`);
+  const viewer = await embed(t, `lecture="3" token="${token}"`, { script: LONG_VIEWINGS });
   const { page } = viewer;
   const bookmark = page.getByRole("button", { name: "Other saved places" });
   const opensWithOffers = async (): Promise<boolean> => {
@@ -390,7 +395,6 @@ test("a moment to start at belongs to one lecture", async (t) => {
   async function leaveAtStart(student: string): Promise<void> {
     const viewer = await embed(t, `lecture="4" token="${student}" start="0"`);
     await viewer.play();
-    // One that is paused before its ticket arrives is kept second.
     await viewer.until(() => player.diagnostics?.saved !== undefined);
     await viewer.page.evaluate(() => {
       player.pause();

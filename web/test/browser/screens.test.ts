@@ -3,7 +3,10 @@
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { after, before, test, type TestContext } from "node:test";
-import type { Browser } from "playwright-core";
+import type { Browser, Locator } from "playwright-core";
+import { en } from "../../player/words/en.js";
+import { es } from "../../player/words/es.js";
+import { pt } from "../../player/words/pt.js";
 import { BARS, Cluster } from "./cluster.js";
 import { ingestAlgebra, previewedFrame } from "./study.js";
 import { launchChromium, until, Viewer } from "./viewer.js";
@@ -11,12 +14,14 @@ import { launchChromium, until, Viewer } from "./viewer.js";
 let cluster: Cluster;
 let browser: Browser;
 let algebra: number;
+let brief: number;
 let students = 0;
 
 before(async () => {
   cluster = await Cluster.start([], 1);
   browser = await launchChromium();
   algebra = await inCourse(await ingestAlgebra(cluster));
+  brief = await inCourse(await cluster.ingest("Brief", 10, "-an"));
   const spanish = cluster.path("es.vtt");
   await writeFile(spanish, "WEBVTT\n\n00:40.000 --> 00:59.000\nLos autovalores\n");
   await cluster.convoy("lectures", "edit", `${algebra}`, "--captions", spanish, "--language", "es");
@@ -67,11 +72,36 @@ async function playIt(viewer: Viewer): Promise<number> {
   return viewer.page.evaluate(() => painted[0]!.frame);
 }
 
+/** The page pauses by itself at that time, however slow the test is. Returns the saved place. */
+async function playUntil(viewer: Viewer, seconds: number): Promise<number> {
+  await viewer.page.evaluate((last) => {
+    player.playbackRate = 2;
+    player.addEventListener("frame", function onFrame(event) {
+      if ((event as CustomEvent<number>).detail < last) return;
+      player.removeEventListener("frame", onFrame);
+      player.pause();
+    });
+  }, 25 * seconds);
+  await viewer.page.locator("#start").click();
+  await viewer.until((time) => player.paused && player.currentTime >= time, seconds);
+  return viewer.pauseAndSave();
+}
+
+/** Plays the lecture to its end. */
 async function finish(viewer: Viewer): Promise<void> {
-  await viewer.play();
-  await viewer.until(() => player.diagnostics?.saved !== undefined);
-  await viewer.page.keyboard.press("End");
+  await viewer.page.evaluate(() => (player.playbackRate = 2));
+  await viewer.page.locator("#start").click();
   await viewer.until(() => player.diagnostics?.saved === player.duration);
+}
+
+/** In the same tab, which stays signed in. */
+async function follow({ page }: Viewer, query: string): Promise<void> {
+  await page.goto(`${cluster.origin}/?${query}`);
+  if (query.includes("lecture=")) await page.locator("#frame.ready").waitFor();
+}
+
+function progressOf({ page }: Viewer, lecture: number): Locator {
+  return page.locator(`#lectures a[href$="lecture=${lecture}"] .progress`);
 }
 
 test("after a trim, Play it goes on from a link's moment or a seek, and digits follow the bar", async (t) => {
@@ -142,44 +172,80 @@ test("a picture that floats in a pause has its caption, follows a seek, and come
 });
 
 test("a paused player does not hide what was watched on another device since", async (t) => {
-  const laptop = await open(t, `lecture=${algebra}&t=10`, "ada");
-  await laptop.play();
-  await laptop.pauseAndSave();
-  await finish(await open(t, `lecture=${algebra}`, "ada"));
+  const laptop = await open(t, `lecture=${brief}&t=1`, "ada");
+  await playUntil(laptop, 1);
+  await finish(await open(t, `lecture=${brief}&t=0`, "ada"));
   await laptop.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
   await laptop.page.locator("#home").click();
-  await laptop.page.locator("#lectures").getByText("Watched").waitFor();
+  await progressOf(laptop, brief).getByText("Watched", { exact: true }).waitFor();
 });
 
-test("a finished lecture stays watched after a look at one of its moments, until it is continued", async (t) => {
-  await finish(await open(t, `lecture=${algebra}`, "dan"));
-  const look = await open(t, `lecture=${algebra}&t=10`, "dan");
-  await look.play();
-  await look.pauseAndSave();
-  await look.page.goto(cluster.origin);
-  await look.page.locator("#lectures").getByText("Watched").click();
-  await look.watch(1);
-  await look.pauseAndSave();
-  await look.page.goto(cluster.origin);
-  await look.page.locator("#continue").waitFor();
+test("four looks at other moments leave the place that was watched to on offer", async (t) => {
+  const viewer = await open(t, `lecture=${algebra}`);
+  const place = Math.floor(await playUntil(viewer, 31));
+  for (const moment of [1, 6, 11, 16]) {
+    await follow(viewer, `lecture=${algebra}&t=${moment}`);
+    await playUntil(viewer, moment + 1);
+  }
+  await follow(viewer, `lecture=${algebra}`);
+  await viewer.page.getByRole("button", { name: `Continue from 0:${place}` }).click();
+  await viewer.until((time) => painted.some(({ frame }) => frame >= 25 * time), place);
 });
 
-// journal/bugs/look-up-removes-watched.md
-test("expected to fail: it also stays watched in the student's other browsers", async (t) => {
-  await finish(await open(t, `lecture=${algebra}`, "bob"));
-  const look = await open(t, `lecture=${algebra}&t=10`, "bob");
-  await look.play();
-  await look.pauseAndSave();
-  const { page } = await open(t, "", "bob");
-  const says = await page
-    .locator("#lectures")
-    .getByText(/Watched|left/)
-    .textContent();
-  assert.throws(() => assert.equal(says, "Watched"));
+test("a finished lecture stays watched when its card is pressed, and after a look, on every device", async (t) => {
+  const viewer = await open(t, `lecture=${brief}`, "dan");
+  const { page } = viewer;
+  const expectWatched = async (device: Viewer): Promise<void> => {
+    await progressOf(device, brief).getByText("Watched", { exact: true }).waitFor();
+    assert(await device.page.locator("#continue").isHidden());
+  };
+  await finish(viewer);
+  await page.locator("#home").click();
+  await expectWatched(viewer);
+  await page.evaluate(() => addEventListener("frame", () => player.pause(), true));
+  await progressOf(viewer, brief).click();
+  await viewer.until(() => player?.paused && player.diagnostics?.saved === player.currentTime);
+  await page.goBack();
+  await expectWatched(viewer);
+  await expectWatched(await open(t, "", "dan"));
+
+  await playUntil(await open(t, `lecture=${brief}&t=2`, "dan"), 2);
+  await expectWatched(await open(t, "", "dan"));
+});
+
+test("viewings on two devices add up to a watched lecture", async (t) => {
+  await playUntil(await open(t, `lecture=${brief}`, "eli"), 4);
+  await progressOf(await open(t, "", "eli"), brief)
+    .getByText("left")
+    .waitFor();
+  await finish(await open(t, `lecture=${brief}`, "eli"));
+  await progressOf(await open(t, "", "eli"), brief)
+    .getByText("Watched", { exact: true })
+    .waitFor();
+});
+
+test("a jump to the end does not make a lecture watched", async (t) => {
+  const viewer = await open(t, `lecture=${algebra}`, "bob");
+  await playUntil(viewer, 3);
+  await viewer.page.keyboard.press("End");
+  await viewer.until(() => player.diagnostics?.saved === player.duration);
+  await viewer.page.locator("#home").click();
+  for (const device of [viewer, await open(t, "", "bob")])
+    await progressOf(device, algebra).getByText("Partly watched").waitFor();
+});
+
+test("after a look further on and a reload, the place from before is in view", async (t) => {
+  const viewer = await open(t, `lecture=${algebra}&t=10`);
+  const place = Math.floor(await playUntil(viewer, 11));
+  await follow(viewer, `lecture=${algebra}&t=40`);
+  await playUntil(viewer, 42);
+  await viewer.page.reload();
+  await viewer.page.getByText(/^Play from 0:4/).waitFor();
+  await viewer.page.getByText(`Continue from 0:${place}`).waitFor();
 });
 
 test("a look at a lecture's end does not hide later progress", async (t) => {
-  await finish(await open(t, `lecture=${algebra}&t=50`, "cem"));
+  await finish(await open(t, `lecture=${algebra}&t=58`, "cem"));
   for (const moment of ["&t=5", ""]) {
     const visit = await open(t, `lecture=${algebra}${moment}`, "cem");
     await visit.play();
@@ -258,4 +324,21 @@ test("signing out stops the lecture, even if the next page never comes", async (
   await viewer.page.evaluate("void (window.left = player)");
   await viewer.page.locator("#sign-out").dispatchEvent("click");
   await until(viewer.page, "left.paused");
+});
+
+test("with no quorum, the course's page says that progress cannot be looked up", async (t) => {
+  const viewer = await open(t, `lecture=${algebra}`);
+  await playUntil(viewer, 1);
+  const signalMajority = async (signal: NodeJS.Signals): Promise<void> => {
+    for (const replica of [1, 2, 3]) await cluster.kill(`store-${replica}`, signal);
+  };
+  t.after(() => signalMajority("SIGCONT"));
+  await signalMajority("SIGSTOP");
+  for (const [language, words] of Object.entries({ es, pt, en })) {
+    await follow(viewer, `lang=${language}`);
+    await viewer.page.getByText(words.progressUnknown).waitFor();
+  }
+  await signalMajority("SIGCONT");
+  await viewer.page.locator("#begun").getByText("left").waitFor();
+  await viewer.page.getByText(en.progressUnknown).waitFor({ state: "detached" });
 });

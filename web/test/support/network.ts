@@ -80,6 +80,7 @@ export class Connection implements Socket {
   /** Frames from `frame` on wait for a save. It is the one numbered `sequence`, once it has come. */
   private recovery?: { frame: number; since: number; sequence?: number };
   private acknowledged = 0;
+  private beganAt?: number;
   private viewing = 0;
   private booked?: { rendition?: number };
   private before = LECTURE.frames;
@@ -208,16 +209,17 @@ export class Connection implements Socket {
   }
 
   private save(save: Save, isPlace: boolean): void {
-    const [{ sequence, position }, { viewing }] = [save, this];
+    const [{ sequence, position }, { viewing, beganAt }] = [save, this];
     if (this.recovery && isPlace) this.recovery.sequence = sequence;
     this.network.later(() => {
       const reason = this.edge.saveFailure;
       const answer: EdgeMessage =
         reason === "no_quorum"
           ? { type: "unsaved", sequence, reason }
-          : this.network.store.save(viewing, save, reason === "superseded");
+          : this.network.store.save(viewing, save, reason === "superseded", beganAt);
       if (viewing !== this.viewing) return;
       this.say(answer);
+      if (reason !== "no_quorum") this.beganAt = undefined;
       if (answer.type === "ticket") return;
       if (answer.type === "saved") this.acknowledged = position;
       if (this.recovery?.sequence !== sequence) return;
@@ -242,6 +244,7 @@ export class Connection implements Socket {
     const viewing =
       play.reason === "start" ? (play.device ?? this.network.beginViewing()) : play.viewing!;
     this.viewing = viewing;
+    if (play.reason === "start") this.beganAt = play.frame ?? this.network.stored;
     this.say({
       type: "admitted",
       request,
@@ -250,6 +253,7 @@ export class Connection implements Socket {
       viewing,
       due_in_ms,
       stamp: this.network.now(),
+      clock: this.network.now(),
       ...(this.network.wantsSeen && { seen: true }),
     });
     this.next = this.recovery = undefined;
@@ -281,7 +285,7 @@ export class Network implements Environment {
   readonly recoveredAt = new Map<number, number>();
   /** When a message that begins with each frame last reached the player. */
   readonly arrivedAt = new Map<number, number>();
-  readonly store = new Store();
+  readonly store = new Store(() => this.now());
   protected time = 1000;
   private lastViewing = 41;
   private connections: Connection[] = [];
