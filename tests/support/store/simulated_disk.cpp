@@ -92,7 +92,7 @@ void SimulatedDisk::merge(std::string entries, Merged done) {
       const store::Value held = found == contents.entries.end()
                                     ? store::kAbsent
                                     : forgetting().kept(entry.key, found->second);
-      const store::Value sent = store::Forgetting::accepted(held, entry.value);
+      const store::Value sent = forgetting().accepted(entry.key, held, entry.value);
       const store::Value newest = store::merged(held, forgetting().kept(entry.key, sent));
       if (newest != held && !works(!full)) {
         values.reset();
