@@ -12,13 +12,14 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from threading import Event
 
 import copies
-from bare import LECTURE, Viewer, read_places, require, require_saved
+from bare import LECTURE, Viewer, require, require_saved
 from cluster import Cluster, Shape, address_of
 from record import FRAME_RATE
 
@@ -29,7 +30,7 @@ ERASED, RETURNED = "erased", "returned"
 FIRST_ISSUER, OTHER_ISSUER = "https://first.example.edu", "https://other.example.edu"
 UNDER_OTHER_ISSUER = {("student-1", 7): 42}
 OLD_RELEASE = "Convoy 0.5.0 or 0.6.0"
-SEVERAL = "four", "crowded", "went-on", "finished"  # These have more than a position.
+SEVERAL = "four", "crowded", "went-on", "finished"  # These use several browsers.
 LAST_FRAME = 3600 * FRAME_RATE - 1
 CAPTIONS = "WEBVTT\n\n00:00:01.000 --> 00:00:02.000\nBuenos días\n"
 
@@ -62,8 +63,12 @@ def visit(cluster: Cluster, student: str, browser: int, frame: int, continues: b
         require(answer["type"] == "saved", f"the save of {frame} got {answer}")
 
 
-def places_of_several(cluster: Cluster) -> dict[str, list[int]]:
-    return {student: read_places(cluster, student, "edge-1") for student in SEVERAL}
+def places_of(cluster: Cluster, keys: Iterable[tuple[str, int]]) -> dict[tuple[str, int], list[int]]:
+    def one(student: str, lecture: int) -> list[int]:
+        url = f"http://{address_of('edge-1')}/v1/lectures/{lecture}/start"
+        return [place["frame"] for place in cluster.get(url, cluster.token(student))["places"]]
+
+    return {key: one(*key) for key in keys}
 
 
 def require_all(cluster: Cluster, positions: Positions) -> None:
@@ -136,8 +141,8 @@ def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
         visit(cluster, "crowded", 2, 20 + reload)
     for frame in (5000, 6000):
         visit(cluster, "went-on", 4, frame, continues=True)
-    places = places_of_several(cluster)
-    positions |= {(student, LECTURE): places[student][0] for student in SEVERAL}
+    places = places_of(cluster, [*positions, *((student, LECTURE) for student in SEVERAL)])
+    positions |= {(student, LECTURE): places[student, LECTURE][0] for student in SEVERAL}
     operate(cluster, "backup", cluster.folder / "positions.backup")
     cluster.kill(*cluster.up("store"))
     cluster.reap(*stores)
@@ -148,7 +153,7 @@ def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
             shutil.copy(cluster.folder / name, sample)
         rows = (f"{lecture} {frame} {student}\n" for (student, lecture), frame in positions.items())
         (sample / "positions.txt").write_text("".join(rows))
-        (sample / "places.json").write_text(json.dumps(places) + "\n")
+        (sample / "places.json").write_text(json.dumps(list(places.items())) + "\n")
         shutil.copy(cluster.folder / "erasures.ledger", sample)
     cluster.start(*stores)
     cluster.await_ready(*stores)
@@ -317,9 +322,9 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     cluster.await_ready(*cluster.nodes)
     entry = catalogue_entry(cluster)
     before = fill(cluster, options.sample, issuers)
-    places = places_of_several(cluster)
+    places = places_of(cluster, before)
     positions = before | upgrade(cluster, options.new.resolve(), options.old)
-    require(places_of_several(cluster) == places, "places have changed, or their order")
+    require(places_of(cluster, before) == places, "places have changed, or their order")
     require_all(cluster, positions)
     require_frames(cluster, lecture)
     cluster.operate("lectures", "extras")

@@ -46,7 +46,7 @@ class StoreCommands : public ClusterTest {
     std::string backup = folder_.path() / "positions.backup";
     std::string entries;
     store::append_entry(entries, store::encode_key({"17", 7}),
-                        store::encode_value(PositionRecord{{{5, 1, 1111}}, {1, 1}}));
+                        store::encode_value(PositionRecord{{{5, 1, 1111}}}));
     store::BackupFileWriter file(backup);
     file.append(entries);
     file.finish();
@@ -457,7 +457,7 @@ TEST_F(StoreCommands, AnErasureBeforeAnyEdgeHasStartedStaysWithItsOwnPlatform) {
 }
 
 TEST_F(StoreCommands, ARestoreKeepsWhatWasSavedSinceTheDisaster) {
-  // Each viewing raises the ticket, so the backup's are above those of the new store.
+  // Each viewing raises the rank, so the backup's may be above those of the new store.
   for (int viewing = 0; viewing < 3; ++viewing) save({{"ana", 1000}, {"ben", 1000}});
   const std::string backup = folder_.path() / "positions.backup";
   operate({"positions", "backup", backup});

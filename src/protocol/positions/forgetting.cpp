@@ -76,7 +76,11 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
   if (erasure == nullptr && (expiry_.hide_before == 0 || is_erasure(key))) return value;
   std::optional<PositionRecord> record = decode_value(value);
   if (record && erasure != nullptr) record = merged(*record, *erasure);
-  if (!record || (erasure != nullptr && record->empty())) return kAbsent;
+  if (!record) return kAbsent;
+  // An empty one may tell of a later erasure, which has yet to come here.
+  if (erasure != nullptr && record->empty() && record->generation == erasure->generation &&
+      record->erased == erasure->erased)
+    return kAbsent;
   if (expiry_.hide_before != 0 && !age(*record)) return kAbsent;
   return encode_value(*record);
 }

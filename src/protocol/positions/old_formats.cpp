@@ -122,7 +122,9 @@ PositionRecord record_of(OldList list, bool is_erasure) {
   const bool all_restored = std::ranges::all_of(list.places, is_restored);
   for (std::size_t index = 0; index < list.places.size(); ++index) {
     Place& row = list.places[index];
-    row.rank = std::max<std::uint64_t>(index == 0 ? row.time : 0, kMostPlaces - index);
+    // A rank is a date, if one is known.
+    const WallTime date = index == 0 && is_time(list.name.generation) ? row.time : 0;
+    row.rank = std::max<std::uint64_t>(date, kMostPlaces - index);
     row.generation = generation;
     row.restored = index == 0 ? all_restored : is_restored(row);  // The first stays first.
     row.migrated = true;

@@ -241,6 +241,7 @@ Value blanked_like(const Value& answer, const Value& sent) {
   std::optional<PositionRecord> record = decode_value(sent);
   if (!record) return sent;
   const PositionRecord held = decode_value(answer).value_or(PositionRecord());
+  if (held.empty()) record->origin = held.origin;  // An erasure leaves not even that.
   for (Place& row : record->rows) {
     const Place* kept = held.row_of(row.viewing);
     if (kept != nullptr && kept->frame == kNoPosition) row.frame = kNoPosition;

@@ -113,8 +113,8 @@ struct Restorer {
   // delete a first save that is made meanwhile, or later.
   WallTime least_generation(const StudentId& hash, const Erasures& made_in_this_store) const {
     const WallTime time = time_of_hash(made_in_this_store, hash);
-    const WallTime original = own ? time_of_hash(backup.generations, hash) : 0;
-    return std::max<WallTime>({1, time <= began ? time : 0, original <= began ? original : 0});
+    const WallTime original = own || !backup.store ? time_of_hash(backup.generations, hash) : 0;
+    return std::max(time <= began ? time : 0, original <= began ? original : 0);
   }
 
   // Before any position, so that none of an erased student's is ever shown. An erasure deletes the

@@ -28,8 +28,11 @@ class ClockSteps : public ::testing::Test {
   }
   // She has come back to this lecture often, for a year.
   void save_in_an_old_record() {
-    store.write(kAda,
-                PositionRecord{{{9, 1, 1000, store.clock()}}, {epoch_of_day(kToday - 365), 1}});
+    store.write(kAda, PositionRecord{{{.viewing = 9,
+                                       .sequence = 1,
+                                       .frame = 1000,
+                                       .time = store.clock(),
+                                       .generation = epoch_of_day(kToday - 365)}}});
   }
 
   testing::OperatedStore store;
@@ -93,16 +96,16 @@ TEST_F(ClockSteps, OneReplicasBlankDoesNotBeatTheOthersCopies) {
   store.world.run_for(4s);
   Value& copy = store.node("c0").disk().contents.entries.at(encode_key(kAda));
   PositionRecord blanked = decode_value(copy).value();
-  blanked.places.front().frame = kNoPosition;
+  blanked.rows.front().frame = kNoPosition;
   copy = encode_value(blanked);
   store.world.cut("client", "a0");
   EXPECT_EQ(store.place(), 1000);
 }
 
-// As when the day ends between an edge's reading of a list and its writing of the next.
-TEST_F(ClockSteps, AListWithAPlaceThatHasJustExpiredIsStoredWithoutIt) {
-  const Places places{{9, 1, 1000, store.clock()}, {8, 1, 500, epoch_of_day(kToday - 31)}};
-  EXPECT_TRUE(store.write(kAda, PositionRecord{places, {1, 1}}).quorum);
+// As when the day ends between the reading of a record and its writing back.
+TEST_F(ClockSteps, ARecordWithAPlaceThatHasJustExpiredIsStoredWithoutIt) {
+  const PlaceRows rows{{9, 1, 1000, store.clock()}, {8, 1, 500, epoch_of_day(kToday - 31)}};
+  EXPECT_TRUE(store.write(kAda, PositionRecord{rows}).quorum);
   EXPECT_THAT(store.places(), ElementsAre(1000));
 }
 
@@ -150,8 +153,7 @@ TEST_F(ClockSteps, ThePlaceThatWasSavedFirstIsPushedOutThoughAClockWasFast) {
 using ExpiryOnDisk = RocksDiskTest;
 
 TEST_F(ExpiryOnDisk, APlaceThatWasOnlyReadWhileItWasHiddenIsShownAgain) {
-  const Value saved =
-      encode_value(PositionRecord{.places = {{9, 1, 1000}}, .revision = {1, 1}, .day = 100});
+  const Value saved = encode_value(PositionRecord{.rows = {{9, 1, 1000}}, .day = 100});
   const auto answer_to = [&](const Value& value) {
     std::string entries;
     append_entry(entries, encode_key(kAda), value);

@@ -19,7 +19,17 @@ using testing::StoreCluster;
 const PositionKey kAda{"ada", 7};
 
 PositionRecord saved_at(WallTime generation, Frame position, std::uint64_t sequence = 1) {
-  return {{{9, sequence, position}}, {generation, 1}};
+  return {{{.viewing = 1000 + generation,
+            .sequence = sequence,
+            .frame = position,
+            .rank = generation,
+            .generation = generation}}};
+}
+
+// It holds no place.
+PositionRecord left_at(WallTime generation) {
+  return {.marks = {
+              {.viewing = 1, .frame = kNoPosition, .time = generation, .generation = generation}}};
 }
 
 class Store : public testing::OperatedStore {
@@ -41,7 +51,7 @@ class Erasure : public ::testing::Test {
   Erasure() {
     store.write(kAda, saved_at(50, 1000));
     store.write({"ada", 8}, saved_at(3, 25));
-    store.write({"ada", 9}, reservation({2, 5}));
+    store.write({"ada", 9}, left_at(2));
     store.write({"bob", 7}, saved_at(1, 77));
     store.world.run_for(3s);
   }
@@ -63,6 +73,20 @@ TEST_F(Erasure, AnExportListsOneStudentsRecordsAndAnErasureLeavesNone) {
   EXPECT_EQ(store.place({"bob", 7}), 77);
   store.world.run_for(5s);
   EXPECT_EQ(store.disks_that_name_ada(), 0);
+}
+
+TEST_F(Erasure, AnExportAlsoShowsWhatWasPlayedAndThePlacesThatAreNotOffered) {
+  store.write(kAda, PositionRecord{.progress = {.runs = {{0, 900}}, .watched = true}});
+  store.play(2000);
+  const json lecture = store.exported()["positions"][0];
+  EXPECT_EQ(lecture["not_offered"],
+            json::parse(R"([{"frame":1000, "seconds":40.0, "time":null}])"));
+  EXPECT_EQ(lecture["played"], json::parse("[[0, 900]]"));
+  EXPECT_EQ(lecture["watched"], true);
+  store.erase();
+  store.play(30);
+  for (const char* field : {"not_offered", "played", "watched"})
+    EXPECT_FALSE(store.exported()["positions"][0].contains(field)) << field;
 }
 
 TEST_F(Erasure, SurvivesAnOldDiskAndAReplicaThatWasAway) {
@@ -105,6 +129,20 @@ TEST_F(Erasure, HerSaveIsAnsweredWhileOneOfTheTwoThatAnswerHasNotHeardOfIt) {
   EXPECT_EQ(result.place(), std::nullopt);
 }
 
+TEST_F(Erasure, ASecondOneIsWrittenBackToAReplicaThatKnowsOnlyTheFirst) {
+  store.erase();
+  store.play(30);
+  store.world.run_for(3s);
+  for (const char* other : {"operator", "a0", "b0"}) store.world.cut(other, "c0");
+  store.erase();
+  store.node("a0").stop();
+  EXPECT_EQ(store.place(), std::nullopt);
+  store.world.heal_all();
+  store.node("a0").start();
+  store.world.run_for(15s);
+  EXPECT_EQ(store.disks_that_name_ada(), 0);
+}
+
 TEST_F(Erasure, HoldsWhileOneOfTheTwoThatAnswerHasNotHeardOfIt) {
   store.world.cut("operator", "c0");
   store.world.cut("a0", "c0");
@@ -123,10 +161,10 @@ TEST_F(Erasure, HoldsWhileOneOfTheTwoThatAnswerHasNotHeardOfIt) {
 TEST_F(Erasure, AViewingThatPlaysOnStoresNothingAndANewOneDoes) {
   store.erase();
   const auto answer =
-      store.write(kAda, PlaceUpdate{{9, 2, 1125}}).record.value_or(PositionRecord());
+      store.write(kAda, PlaceUpdate{{1050, 2, 1125}}).record.value_or(PositionRecord());
   EXPECT_EQ(answer.place(), std::nullopt);
   EXPECT_GT(answer.erased, 50);
-  store.write({"ada", 10}, reservation({1, 6}));
+  store.write({"ada", 10}, left_at(1));
   store.world.run_for(5s);
   EXPECT_EQ(store.disks_that_name_ada(), 0);
 
@@ -321,7 +359,7 @@ TEST_F(RetentionPeriod, AnExpiredPositionOnAReplicaThatLagsNeverDisplacesANewOne
   store.play(30);
   store.world.heal("client", "c0");
   store.world.run_for(3s);
-  store.write(kAda, reservation({1, 1}));
+  store.write(kAda, left_at(1));
   store.world.heal_all();
   store.world.run_for(10s);
   EXPECT_EQ(store.place(), 30);
@@ -469,7 +507,7 @@ TEST_F(RetentionPeriod, AnyWriteKeepsAnEarlierReleasesSaveWhileThreeClocksAreSlo
   keep_30_days(store.seeds());
   for (const Day day : {20'025, 20'050}) {
     set_day(day);
-    store.write(kAda, reservation({epoch_of_day(day), 5}));
+    store.write(kAda, left_at(epoch_of_day(day)));
   }
   set_day(20'040);
   EXPECT_EQ(store.place(), 1000);
@@ -477,7 +515,7 @@ TEST_F(RetentionPeriod, AnyWriteKeepsAnEarlierReleasesSaveWhileThreeClocksAreSlo
 
 TEST_F(RetentionPeriod, AGenerationFromAFastClockKeepsNoPositionLonger) {
   keep_30_days(store.seeds());
-  store.write(kAda, reservation({epoch_of_day(23'650), 5}));
+  store.write(kAda, left_at(epoch_of_day(23'650)));
   set_day(20'031);
   EXPECT_EQ(store.place(), std::nullopt);
 }

@@ -40,11 +40,15 @@ TEST(Formats, ValuesMergeToTheSameInAnyOrder) {
   Random random(1);
   const auto number = [&] { return std::uint64_t{1} << random_below(random, 3) * 27; };
   const auto any = [&] {
-    PositionRecord record{.revision = {number(), number(), 1}};
-    record.places.resize(random_below(random, 3));
-    for (Place& place : record.places)
-      place = {number(), number(), static_cast<Frame>(number()), number()};
-    record.reserved = std::max(record.revision, {number(), number(), 1});
+    PositionRecord record{.origin = {number(), number(), 1}};
+    for (std::uint64_t viewing = 1; viewing <= 3; ++viewing) {
+      if (random_below(random, 2) == 0) {
+        record.rows.push_back({viewing, number(), static_cast<Frame>(number()), number(),
+                               static_cast<std::uint32_t>(number()), number()});
+      }
+      if (random_below(random, 2) == 0)
+        record.marks.push_back({viewing, static_cast<Frame>(number()), number()});
+    }
     record.erased = number();
     record.day = random_below(random, 3);
     EXPECT_EQ(decode_value(encode_value(record)), record);
@@ -124,7 +128,7 @@ TEST(Formats, AReplicaDoesNothingForAnotherVersion) {
   StoreCluster cluster;
   cluster.read(key(0));
   Host& host = cluster.world.host("sender");
-  for (const std::uint32_t version : {0U, kStoreVersion + 1, kStoreVersion}) {
+  for (const std::uint32_t version : {0U, 1U, kStoreVersion + 1, kStoreVersion}) {
     pb::Request request;
     request.set_version(version);
     request.set_store(cluster.client.layout().store);
@@ -135,9 +139,11 @@ TEST(Formats, AReplicaDoesNothingForAnotherVersion) {
     cluster.world.run_for(100ms);
     EXPECT_EQ(cluster.node("a0").disk().contents.entries.empty(), version != kStoreVersion);
   }
-  ASSERT_EQ(sender.replies.size(), 2);
-  EXPECT_EQ(sender.replies[0].version(), kStoreVersion);
-  EXPECT_FALSE(sender.replies[0].ok());
+  ASSERT_EQ(sender.replies.size(), 4);
+  for (const pb::Reply& reply : sender.replies) {
+    EXPECT_EQ(reply.version(), kStoreVersion);
+    EXPECT_EQ(reply.ok(), &reply == &sender.replies.back());
+  }
 }
 
 class BackupFile : public ::testing::Test {
@@ -176,7 +182,7 @@ TEST_F(BackupFile, EveryCutAndEveryChangedByteIsRefused) {
     EXPECT_THROW(open(changed), std::runtime_error) << i;
   }
   EXPECT_THROW(open(content + content), std::runtime_error);
-  EXPECT_THAT([&] { open("convoy-positions-backup 4\n"); },
+  EXPECT_THAT([&] { open("convoy-positions-backup 5\n"); },
               ThrowsMessage<std::runtime_error>(HasSubstr("this version cannot read")));
 }
 

@@ -5,12 +5,16 @@
 //   format-2          0.3.0: also restored positions, tickets and an erasure
 //   format-2-issuers  0.3.1: the store's identity, a second issuer, a save after a restored erasure
 //   format-2-timed    0.4.0: timed epochs, two shards with erasures' copies, an earlier backup
+//   format-3          0.6.0: several places, of which some were replaced, notes and the ledger
 //
 // up-0.4.0 is the config and the store of that release's `convoy up`, for process_test.cpp.
 
 #include <fstream>
 
 #include "adapters/backups/backup_file.h"
+#include "adapters/rocksdb/database.h"
+#include "base/core/file.h"
+#include "roles/store/format_gate.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/operated_store.h"
 #include "roles/store/rocks_disk_fixture.h"
@@ -22,7 +26,7 @@ namespace fs = std::filesystem;
 using testing::OldValue;
 using testing::OperatedStore;
 
-constexpr std::array kSamples{"1", "2", "2-issuers", "2-timed"};
+constexpr std::array kSamples{"1", "2", "2-issuers", "2-timed", "3"};
 
 class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> {
  protected:
@@ -33,7 +37,8 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
       std::getline(rows, key.student);
       saved[key] = frame;
     }
-    EXPECT_EQ(saved.size(), GetParam() < 2 ? 126 : 127);
+    EXPECT_EQ(saved.size(), GetParam() < 2 ? 126 : GetParam() < 4 ? 127 : 131);
+    if (GetParam() >= 4) several = nlohmann::json::parse(read_file(sample / "places.json"));
     if (GetParam() < 2) return;
     const FirstIssuer first{id_of_issuer("https://first.example.edu")};
     saved[{first.stored_id(id_of_issuer("https://other.example.edu"), "student-1"), 7}] = 42;
@@ -49,7 +54,8 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
     disk.reset();
     disk = std::make_unique<RocksDisk>(data, loop);
     testing::SimulatedDisk::Contents contents{.state = disk->state_at_start(),
-                                              .identity = disk->identity()};
+                                              .identity = disk->identity(),
+                                              .awaits_format = disk->awaits_format()};
     const Page all = scan(kEverything, 1 << 20);
     for (const Entry& entry : unpack_trusted(all.entries)) {
       contents.entries.emplace(entry.key, entry.value);
@@ -68,10 +74,12 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
     shards.resize(GetParam() < 3 ? 1 : 2);
     auto cluster = std::make_unique<OperatedStore>(shards);
     cluster->set_clock(epoch_of_day(30'000));
+    if (GetParam() >= 4) cluster->ledger_text = read_file(sample / "erasures.ledger");
     for (const Address& address : cluster->seeds()) cluster->node(address).stop();
     for (const Address& address : cluster->seeds()) start_on_old_disk(*cluster, address);
     EXPECT_NE(cluster->node(shards[0][2]).disk().contents.entries,
               cluster->node(shards[0][0]).disk().contents.entries);
+    cluster->run<raise_format>(false);
     EXPECT_TRUE(cluster->run_until_ready(cluster->seeds()));
     cluster->restart_client();
     return cluster;
@@ -83,15 +91,32 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
     return pages;
   }
 
-  void expect_all_and_save_over_them(OperatedStore& cluster) {
+  // As the earlier release offered them, once the student has continued from the first to `frame`.
+  std::vector<Frame> places_of(const PositionKey& key, Frame frame) const {
+    const auto found = several.find({key.student, key.lecture});
+    std::vector<Frame> frames = found != several.end() ? found->second : std::vector<Frame>(1);
+    frames.front() = frame;
+    return frames;
+  }
+  bool raise() {
+    return await<bool>([&](auto done) { disk->raise_format(done); });
+  }
+
+  void expect_all_and_save_over_them(OperatedStore& cluster, bool may_be_its_store = true) {
     for (const auto& [key, frame] : saved) {
-      ASSERT_THAT(cluster.places(key), ::testing::ElementsAre(frame)) << key.student;
+      ASSERT_EQ(cluster.places(key), places_of(key, frame)) << key.student;
       cluster.play(1, key);
-      EXPECT_EQ(cluster.place(key), 1);
+      EXPECT_EQ(cluster.places(key), places_of(key, 1));
+      const bool watched = cluster.read(key).record.value().watched({.frames = {0, 90'000}});
+      EXPECT_EQ(watched, frame >= 88'200) << key.student;
     }
     if (GetParam() < 1) return;
-    // An old disk from before the erasure must not bring the student back.
-    cluster.write({"erased", 7}, OldValue{1, 1, 1, 5}.record());
+    // Neither a backup from before the erasure must bring the student back, nor an old disk.
+    const PositionKey erased{"erased", 7};
+    testing::Pages earlier(1);
+    append_entry(earlier[0], encode_key(erased), OldValue{1, 1, 1, 5}.upgraded(erased));
+    cluster.restore(earlier);
+    if (may_be_its_store) cluster.write(erased, OldValue{1, 1, 1, 5}.record());
     EXPECT_THAT(cluster.exported("erased")["positions"], ::testing::IsEmpty());
     if (GetParam() < 2) return;
     EXPECT_EQ(cluster.first_issuer(),
@@ -101,9 +126,10 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
   fs::path sample = SAMPLES "/format-" + std::string(kSamples.at(GetParam()));
   local::ScratchFolder copies;
   std::map<PositionKey, Frame> saved;
+  std::map<std::pair<StudentId, LectureId>, std::vector<Frame>> several;
 };
 
-INSTANTIATE_TEST_SUITE_P(Formats, OldData, ::testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Formats, OldData, ::testing::Range(0, 5));
 
 TEST_P(OldData, DataFoldersOpenWholeAndTheirReplicasCatchUp) {
   const auto cluster = upgraded_store();
@@ -122,7 +148,8 @@ TEST_P(OldData, ADiskThatTurnsUpLaterIsMigratedAndUndoesNothing) {
   ASSERT_TRUE(cluster->run_until_ready(cluster->seeds()));
   cluster->node("127.0.0.1:7601").stop();
   for (const auto& [key, frame] : saved)
-    EXPECT_EQ(cluster->places(key), std::vector<Frame>(key.student == "student-2" ? 0 : 1, 2));
+    EXPECT_EQ(cluster->places(key),
+              key.student == "student-2" ? std::vector<Frame>() : places_of(key, 2));
 }
 
 TEST_P(OldData, ADiskThatTurnsUpAfterItsSeatHasGoneIsSetAside) {
@@ -138,7 +165,9 @@ TEST_P(OldData, ADiskThatTurnsUpAfterItsSeatHasGoneIsSetAside) {
     start_on_old_disk(*cluster, late);
     const auto held = contents.entries;
     cluster->world.run_for(10s);
-    EXPECT_TRUE(contents.set_aside == held) << seated_again;
+    // One that has served since 0.5.0 has given the store all that it held.
+    EXPECT_TRUE(GetParam() < 4 ? contents.set_aside == held : contents.set_aside.empty())
+        << seated_again;
     EXPECT_EQ(contents.entries.empty(), !seated_again);
   }
 }
@@ -146,6 +175,7 @@ TEST_P(OldData, ADiskThatTurnsUpAfterItsSeatHasGoneIsSetAside) {
 TEST_P(OldData, WhatIsSetAsideIsABackupAndNothingIsDiscardedWithoutIt) {
   const fs::path data = copy_of("store-1");
   const auto held = open(data).entries;
+  ASSERT_TRUE(raise());
   {
     const NoRoom no_room;
     disk->set_aside({kEverything});
@@ -183,12 +213,59 @@ TEST_P(OldData, AFolderIsWholeAfterASecondOpeningAndAfterASalvage) {
   for (const auto& [key, value] : first.entries) EXPECT_TRUE(includes(salvaged.at(key), value));
 }
 
+TEST_P(OldData, AFolderTakesNoPositionAndKeepsItsFormatUntilThatIsRaised) {
+  const fs::path data = copy_of("store-1");
+  const auto stored_format = [&] {
+    disk.reset();
+    std::unique_ptr<rocksdb::DB> database;
+    std::string format;
+    EXPECT_TRUE(open_database(data, database).ok() && database->Get({}, kFormatKey, &format).ok());
+    return format;
+  };
+  const auto before = open(data);
+  ASSERT_TRUE(save(before.state));
+  EXPECT_FALSE(merge(entry(1000, encode_value(record(1)))));
+  EXPECT_EQ(stored_format(), std::string("convoy-positions-") + kSamples.at(GetParam())[0]);
+  ASSERT_TRUE(open(data).awaits_format);
+  {
+    const NoRoom no_room;
+    EXPECT_FALSE(raise());
+  }
+  EXPECT_EQ(open(data).entries, before.entries);
+  ASSERT_TRUE(raise());
+  for (Slot slot = 0; slot < kSlots; ++slot) disk->sweep(slot, [](Time, bool) {});
+  ASSERT_TRUE(save(before.state));
+  EXPECT_EQ(stored_format(), "convoy-positions-4");
+  const auto after = open(data);
+  EXPECT_FALSE(after.awaits_format);
+  ASSERT_EQ(after.entries.size(), before.entries.size());
+  for (const auto& [key, value] : before.entries) {
+    EXPECT_TRUE(includes(after.entries.at(key), value));
+    EXPECT_EQ(decode_value(after.entries.at(key)).value_or(PositionRecord()).rows,
+              decode_value(value).value_or(PositionRecord()).rows);
+  }
+}
+
+TEST_P(OldData, ABackupFromBeforeTheUpgradeTakesNothingFromItsOwnStore) {
+  const auto cluster = upgraded_store();
+  cluster->restore(read_backup("positions.backup"));
+  for (const auto& [key, frame] : saved) EXPECT_EQ(cluster->places(key), places_of(key, frame));
+  if (GetParam() < 3) return;
+  // It may add places that the student has gone on from.
+  cluster->restore(read_backup("earlier.backup"));
+  for (const auto& [key, frame] : saved) {
+    EXPECT_EQ(cluster->place(key), frame);
+    EXPECT_THAT(cluster->places(key), ::testing::IsSupersetOf(places_of(key, frame)));
+  }
+  EXPECT_THAT(cluster->exported("erased")["positions"], ::testing::IsEmpty());
+}
+
 TEST_P(OldData, ABackupRestoresWhole) {
   OperatedStore cluster(2);
   cluster.set_clock(epoch_of_day(30'000));
   EXPECT_EQ(cluster.restore(read_backup("positions.backup")),
             "restored " + std::to_string(saved.size()) + " positions");
-  expect_all_and_save_over_them(cluster);
+  expect_all_and_save_over_them(cluster, /*may_be_its_store=*/GetParam() < 2);
 }
 
 using OldDataWithCopies = OldData;

@@ -41,32 +41,29 @@ class Operations : public ::testing::Test {
   OperatedStore cluster;
 };
 
-TEST_F(Operations, ReservationsAndFactsGoThroughMoves) {
-  cluster.write(key(kKeys), reservation({8, 3}));
+TEST_F(Operations, RecordsWithNoPlaceAndFactsGoThroughMoves) {
+  const PositionRecord watched{.progress = {.watched = true}};
+  cluster.write(key(kKeys), watched);
   for (std::size_t i = 1; i < 9; ++i) cluster.write(key(kKeys + i), Fact{{{i, i}}});
   ASSERT_TRUE(add_shard(StoreCluster::shard(1)).success);
-  EXPECT_EQ(cluster.read(key(kKeys)).record, reservation({8, 3}));
+  EXPECT_EQ(cluster.read(key(kKeys)).record, watched);
   for (std::size_t i = 1; i < 9; ++i)
     EXPECT_EQ(cluster.read(key(kKeys + i)).fact, (Fact{{{i, i}}}));
 }
 
-TEST_F(Operations, NotesOfReplacedPlacesGoThroughMovesAndRestores) {
-  const auto note = [](StoreCluster& on, std::size_t number, std::optional<Fact> written) {
-    std::optional<Fact> stored;
-    on.await([&](Time now) {
-      PositionStore::Request request{.key = key(number), .note_of = 9};
-      if (written) request.written = *written;
-      on.client.submit(now, request, [&](Time, const auto& result) { stored = result.fact; });
-    });
-    return stored;
-  };
-  for (std::size_t i = 1; i < 20; ++i) note(cluster, i, Fact{{{i, i}}});
+TEST_F(Operations, WhatHidesAPlaceGoesThroughMovesAndRestores) {
+  const auto name = [](std::size_t number) { return key(kKeys + number); };
+  for (std::size_t i = 1; i < 20; ++i) {
+    for (const Frame frame : {100, 200}) cluster.play(frame, name(i));
+  }
   OperatedStore other(1, 2);
   other.restore(cluster.back_up());
   ASSERT_TRUE(add_shard(StoreCluster::shard(1)).success);
-  for (std::size_t i = 1; i < 20; ++i) {
-    EXPECT_EQ(note(cluster, i, std::nullopt), (Fact{{{i, i}}})) << "moved";
-    EXPECT_EQ(note(other, i, std::nullopt), (Fact{{{i, i}}})) << "restored";
+  for (OperatedStore* store : {&cluster, &other}) {
+    for (std::size_t i = 1; i < 20; ++i) {
+      store->write(name(i), PlaceUpdate{{.viewing = 100, .sequence = 2, .frame = 100}});
+      EXPECT_EQ(store->places(name(i)), std::vector<Frame>{200}) << (store == &other);
+    }
   }
 }
 
@@ -75,7 +72,7 @@ TEST_F(Operations, ARestoreBringsBackALaterSaveOfTheViewingThatOwnsThePosition) 
   OperatedStore other(1, 2);
   other.write(key(1), record(1, 500));
   other.restore(cluster.back_up());
-  EXPECT_EQ(other.read(key(1)).record.value().places, record(2, 7).places);
+  EXPECT_EQ(other.read(key(1)).record.value().rows, record(2, 7).rows);
 }
 
 TEST_F(Operations, ReplacingTheDeadReplicaRevivesAShardThatARestartStopped) {

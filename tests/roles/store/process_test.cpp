@@ -152,8 +152,7 @@ TEST_F(StoreProcesses, AnErasureLeavesNoTraceOfAStudentWhosePlacesHadExpired) {
   const std::string student = "Zq7-Xylophone-Wq9";
   std::string entries;
   store::append_entry(entries, store::encode_key({student, 7}),
-                      store::encode_value(PositionRecord{
-                          .places = {{5, 1, 1111}}, .revision = {1, 1}, .day = 100}));
+                      store::encode_value(PositionRecord{.rows = {{5, 1, 1111}}, .day = 100}));
   for (const std::string& name : founders) kill(name);
   for (const std::string& name : founders) {
     net::EventLoop loop;

@@ -41,19 +41,19 @@ TEST(Replication, AReadWhoseAnswersWaitUnreadDoesNotFail) {
 
 TEST(Replication, ASupersededWriteIsToldTheNewerRecord) {
   StoreCluster cluster;
-  const PositionRecord newer{.places = {{1, 1, 5}}, .revision = {2, 1}};
+  const PositionRecord newer = record(100, 5);
   cluster.write(key(1), newer);
   const auto result = cluster.write(key(1), record(99));
   EXPECT_TRUE(result.quorum);
   EXPECT_EQ(result.record, newer);
 }
 
-TEST(Replication, AReservationAndASaveLeaveEachOtherAlone) {
+TEST(Replication, TwoViewingsRowsLeaveEachOtherAlone) {
   StoreCluster cluster;
   cluster.write(key(1), record(6, 600));
-  EXPECT_EQ(cluster.write(key(1), reservation({2, 5})).place(), 600);
-  PositionRecord both = record(7, 700);
-  both.reserved = {2, 5};
+  const Place other{.viewing = 2, .sequence = 50, .frame = 5};
+  EXPECT_EQ(cluster.write(key(1), PositionRecord{{other}}).place(), 600);
+  const PositionRecord both{{other, record(7, 700).rows[0]}};
   EXPECT_EQ(cluster.write(key(1), record(7, 700)).record, both);
 }
 

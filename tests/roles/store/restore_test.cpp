@@ -51,14 +51,14 @@ class Store : public OperatedStore {
   // Runs `meanwhile` when the restore has read the ledger and the store, and is `activity`.
   Outcome restore_around(const Pages& backup, std::string_view activity,
                          const std::function<void()>& meanwhile) {
-    BackupSummary summary;
+    BackupSummary summary{.in_ledger = ledger().erasures_under({})};
     for (const std::string& page : backup) summary.add(page);
     const auto next = [&, page = backup.begin()]() mutable {
       return page == backup.end() ? std::nullopt : std::optional(*page++);
     };
     Ledger file = ledger();
     testing::Host& host = world.host("restorer");
-    testing::Operator<store::restore> job(host, seeds(), file, summary, next, 1, true);
+    testing::Operator<store::restore> job(host, seeds(), file, summary, next, RestoreConsent{true});
     job.session().set_clock(host.now(), clock());
     while (!job.session().activity().starts_with(activity)) world.run_for(100us);
     host.freeze();
@@ -183,6 +183,7 @@ class Chain {
     next->set_day(day_);
     tick(*next);
     next->ledger_text = store_->ledger_text;
+    next->trusts_clocks = wrong_ == WrongClocks::kAll;  // Otherwise it must have no question.
     return next;
   }
   void lose_store(const PositionKey& key) {
@@ -250,7 +251,7 @@ TEST(Restoring, NoClockPutsAnotherStoresBackupAboveALiveSave) {
   Store other(1, 2);
   other.play_at(at(kMonday + 1, 9), 50'000);
   const Pages earlier = other.back_up();
-  other.play(60'000);
+  other.play(60'000, kAda, /*continues=*/false);
   EXPECT_EQ(store.restore(earlier), "restored 0 positions\nkept 1 more below the store's own");
   store.restore(other.back_up());
   EXPECT_THAT(store.places(), ElementsAre(2000, 1000, 60'000, 50'000));
@@ -261,7 +262,7 @@ TEST(Restoring, PushesOutNoLivePlaceForAnEarlierOrAnotherStoresOne) {
     Store store;
     Store other(1, 2);
     Store& source = own ? store : other;
-    source.write(kAda, PositionRecord{{{9, 1, 9000, at(kMonday, 5), /*client=*/7}}, {1, 1}});
+    source.write(kAda, PositionRecord{{{9, 1, 9000, at(kMonday, 5), /*client=*/7}}});
     const Pages backup = source.back_up();
     for (const Frame frame : {1, 2, 3, 4}) store.play(frame, kAda, /*continues=*/frame == 1);
     EXPECT_THAT(store.restore(backup), HasSubstr("left out 1 positions, as the store has later"));
@@ -331,11 +332,7 @@ TEST(Restoring, NamesAPlaceOfTheStoresThatALaterOnePushesOut) {
 
 TEST(Restoring, ABrowsersReloadsStillPushOutOnlyItsOwnPlaces) {
   const auto save = [](Store& store, Frame frame, std::uint32_t browser) {
-    PositionRecord record = store.read(kAda).record.value_or(PositionRecord());
-    std::vector<Place> places{{frame, 1, frame, store.clock(), browser}};
-    places.insert(places.end(), record.places.begin(), record.places.end());
-    ++record.reserved.counter;
-    store.write(kAda, PositionRecord{with_room(places), record.reserved});
+    store.play(frame, kAda, /*continues=*/false, browser);
   };
   Store lost(1, 2);
   for (const std::uint32_t browser : {1, 2, 3, 4}) save(lost, 1000 * browser, browser << 20);
@@ -373,7 +370,7 @@ TEST(Restoring, LosesNoSaveThatIsMadeMeanwhileNorItsOwnPlace) {
       return page == backup.end() ? std::nullopt : std::optional(*page++);
     };
     testing::Operator<store::restore> job(store.world.host("operator"), store.seeds(), ledger,
-                                          summary, next, seed, true);
+                                          summary, next, RestoreConsent{true});
     job.session().set_clock(store.world.host("operator").now(), store.clock());
     while (!job.session().activity().starts_with("writing")) store.world.run_for(100us);
     store.world.run_for(seed * 500us);
@@ -411,10 +408,10 @@ class GoneBackInTime : public ::testing::Test {
   Store store{2};
 };
 
-TEST_F(GoneBackInTime, ARestorePutsTheLaterPlaceOnTop) {
+TEST_F(GoneBackInTime, ARestorePutsTheLaterPlaceOverTheOneThatItContinued) {
   EXPECT_EQ(store.restore(save_back_up_and_go_back(at(kMonday, 9) + kMinute)),
             "restored 1 positions");
-  EXPECT_THAT(store.places(), ElementsAre(50'000, 1000));
+  EXPECT_THAT(store.places(), ElementsAre(50'000));
 }
 
 TEST_F(GoneBackInTime, WhatWasSavedSinceStaysOnTop) {
@@ -497,6 +494,7 @@ TEST_F(GoneBackInTime, AnErasureDeletesWhatTheOldDisksHoldAndSparesWhatFollowedI
   // From the ledger, and from a backup alone.
   for (const Pages* backup : {&before, &after}) {
     store.go_back();
+    store.trusts_clocks = backup == &after;  // The earlier one shows the save to be earlier.
     store.restore(*backup);
     EXPECT_EQ(store.exported()["positions"].size(), backup == &after ? 1 : 0);
     EXPECT_THAT(store.exported()["opened"], IsEmpty());
@@ -735,7 +733,100 @@ TEST(Restoring, CountsTheErasedPlacesThatItDeletes) {
   store.erase();
   const Pages backup = store.back_up();
   store.go_back();
+  store.trusts_clocks = true;
   EXPECT_THAT(store.restore(backup), HasSubstr("deleted 1 places from the store"));
+}
+
+TEST(Restoring, AsksBeforeTheClocksAloneDeleteASave) {
+  Store store(2);
+  store.play(1000);
+  store.play(500, {"bob", 7});
+  const Pages backup = store.back_up();
+  store.erase("ada", at(kMonday, 20));
+  store.lose_her_shard();
+  store.play_at(at(kMonday, 9), 3000);
+  store.set_clock(at(kMonday, 21));
+  const auto outcome = store.try_to_restore(backup);
+  EXPECT_FALSE(outcome.success);
+  EXPECT_THAT(outcome.message, HasSubstr("before or after their erasure: ada\n"));
+  EXPECT_THAT(store.places(), ElementsAre(3000));
+  EXPECT_EQ(store.place({"bob", 7}), 500);
+  store.erase();
+  store.restore(backup);
+  EXPECT_THAT(store.places(), IsEmpty());
+}
+
+TEST(Restoring, AsksBeforeTheClocksAloneBringBackAnErasedStudent) {
+  Store lost(1, 2);
+  lost.play_at(at(kMonday, 20), 1000);
+  lost.play(500, {"bob", 7});
+  lost.back_up();
+  const std::string ledger = std::exchange(lost.ledger_text, "");
+  const Pages made_without_the_ledger = lost.back_up();
+  lost.ledger_text = ledger;
+  lost.erase("ada", at(kMonday, 5));
+  Store store;
+  store.ledger_text = lost.ledger_text;
+  const auto outcome = store.try_to_restore(made_without_the_ledger);
+  EXPECT_FALSE(outcome.success);
+  EXPECT_THAT(outcome.message, HasSubstr("before or after their erasure: ada\n"));
+  EXPECT_THAT(store.places(), IsEmpty());
+  EXPECT_EQ(store.place({"bob", 7}), 500);
+  store.trusts_clocks = true;
+  store.restore(made_without_the_ledger);
+  EXPECT_THAT(store.places(), ElementsAre(1000));
+}
+
+// Her press of Play is long past when its first save comes, and it knows of no erasure.
+TEST(Restoring, AnErasureThatIsDatedInTheFutureDeletesNoFirstSaveDuringOrAfterIt) {
+  for (const bool own : {false, true}) {
+    for (const std::string_view moment :
+         {"reading from a quorum of each shard (50", "writing", ""}) {
+      Store first(2);
+      first.play(1000);
+      const Pages backup = first.back_up();
+      first.erase("ada", at(kMonday + 300, 0));
+      const Pages with_erasure = first.back_up();
+      Store second(2, 2);
+      second.ledger_text = first.ledger_text;
+      Store& store = own ? first : second;
+      store.lose_her_shard();
+      store.set_clock(at(kMonday, 9));
+      const auto save = [&] {
+        store.write(kAda, PlaceUpdate{{.viewing = 5,
+                                       .sequence = 1,
+                                       .frame = 3000,
+                                       .time = store.clock(),
+                                       .generation = at(kMonday, 8)}});
+      };
+      if (!moment.empty()) store.restore_around(with_erasure, moment, save);
+      store.restore(backup);
+      if (moment.empty()) save();
+      store.restore(with_erasure);
+      EXPECT_THAT(store.places(), ElementsAre(3000)) << own << moment;
+    }
+  }
+}
+
+TEST(Restoring, BringsBackWhatWasPlayedButNotFromBeforeAnErasure) {
+  const LectureCut cut{.frames = {0, 1000}};
+  const auto watch = [&](Store& store, const PositionKey& key, PlayedRun run) {
+    const WallTime now = store.clock();
+    store.write(key, PlaceUpdate{.place = {run.end, 1, run.end, now, 0, 0, now},
+                                 .runs = PlayedRuns{run},
+                                 .cut = cut});
+  };
+  Store lost(1, 2);
+  for (const char* student : {"ada", "bob"}) watch(lost, {student, 7}, {0, 500});
+  const Pages backup = lost.back_up();
+  lost.erase();
+  Store store;
+  store.set_clock(at(kMonday, 9));
+  store.ledger_text = lost.ledger_text;
+  for (const char* student : {"ada", "bob"}) watch(store, {student, 7}, {500, 950});
+  store.restore(backup);
+  EXPECT_TRUE(store.read({"bob", 7}).record.value().watched(cut));
+  EXPECT_EQ(store.read(kAda).record.value().progress.runs, (PlayedRuns{{500, 950}}));
 }
 
 TEST(Restoring, AStudentWhoIsErasedWhileItRunsStaysErased) {
@@ -813,7 +904,8 @@ std::vector<Frame> restored_over_a_counted_save(Day saved) {
   Store store;
   store.write_old(kAda, {1, 1, 1, 1000, saved});
   store.take_snapshot();
-  store.play_at(at(kMonday, 11), 50'000);
+  store.set_clock(at(kMonday, 11));
+  store.play(50'000, kAda, /*continues=*/false);
   const Pages backup = store.back_up();
   store.go_back();
   store.restore(backup);

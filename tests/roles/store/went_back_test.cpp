@@ -33,6 +33,7 @@ struct Tab {
   std::uint64_t viewing = 0;
   std::uint64_t sequence = 0;
   std::uint64_t epoch = 0;
+  std::uint64_t rank = 0;
 };
 
 // The disks have the first tab's save. The backup has the second's.
@@ -77,10 +78,14 @@ class TwoTabs : private PositionStore {
     const auto send = [&](Time now) {
       if (!writer) {
         writer = std::make_shared<PositionWriter>(
-            now, static_cast<PositionStore&>(*this), random_, kAda, tab.viewing,
+            now, static_cast<PositionStore&>(*this), kAda, tab.viewing,
             [&](Time, const wire::EdgeMessage& got) { answer = got; });
       }
-      writer->save(now, {++tab.sequence, position, {}, tab.epoch, claim});
+      writer->save(now, {.sequence = ++tab.sequence,
+                         .position = position,
+                         .epoch = tab.epoch,
+                         .claim = claim,
+                         .rank = tab.rank});
     };
     store.await(send);
     if (const auto* offer = std::get_if<wire::Ticket>(&answer)) {
@@ -88,7 +93,7 @@ class TwoTabs : private PositionStore {
       store.await(send);
     }
     const auto* saved = std::get_if<wire::Saved>(&answer);
-    if (saved != nullptr) tab.epoch = saved->epoch;
+    if (saved != nullptr) std::tie(tab.epoch, tab.rank) = std::pair(saved->epoch, saved->rank);
     return saved != nullptr;
   }
 
@@ -122,7 +127,6 @@ class TwoTabs : private PositionStore {
   }
   WallTime clock(Time, const PositionKey&) const override { return clock(); }
 
-  Random random_;
   std::map<Address, testing::SimulatedDisk::Contents> snapshot_;
 };
 
@@ -166,11 +170,11 @@ TEST_F(WentBack, ItGivesWayToASaveMadeSince) {
   EXPECT_THAT(places(), ElementsAre(70, 50'125));
 }
 
-TEST_F(WentBack, ItDoesSoThoughEveryClockIsNowSlow) {
+TEST_F(WentBack, BothAreOfferedThoughEveryClockIsNowSlow) {
   slow_by = 1h;
   ASSERT_TRUE(save(first, 70));
-  EXPECT_FALSE(save(second, 50'125));
-  EXPECT_THAT(places(), ElementsAre(70, 50'125));
+  save(second, 50'125);
+  EXPECT_THAT(places(), ::testing::UnorderedElementsAre(70, 50'125));
 }
 
 TEST(WentBackToAnEarlierRelease, TheOnlyDeviceSavesOnOverItsSave) {
@@ -213,7 +217,7 @@ TEST(WentBackToAnEarlierRelease, OverSuchAnErasureItGivesWayToWhateverIsSavedOrE
       rival = rival || kind < 2;
       if (kind == 0) tabs.store.erase("ada", tabs.clock());
       if (kind == 1) tabs.save(other, 70, /*claim=*/true);
-      if (kind == 2) tabs.store.write(kAda, reservation({tabs.clock(), 1, 9}));
+      if (kind == 2) tabs.store.write(kAda, PositionRecord{.progress = {.time = tabs.clock()}});
       if (kind == 3) tabs.store.restore(tabs.backup);
       if (kind == 4) tabs.store.node("a0").start();
       ASSERT_TRUE(tabs.store.run_until_ready({"a0"}));
@@ -222,14 +226,15 @@ TEST(WentBackToAnEarlierRelease, OverSuchAnErasureItGivesWayToWhateverIsSavedOrE
   }
 }
 
-TEST_F(WentBack, OneReplicasRestartCostsNoRevision) {
+TEST_F(WentBack, OneReplicasRestartCostsNoNewRank) {
   ASSERT_TRUE(save(second, 50'125));
-  const Revision revision = store.read(kAda).record.value().revision;
+  const auto rank = [&] { return store.read(kAda).record.value().shown().front().rank; };
+  const std::uint64_t before = rank();
   store.world.run_for(1s);
   store.node("a0").start();
   ASSERT_TRUE(store.run_until_ready({"a0"}));
   ASSERT_TRUE(save(second, 50'250));
-  EXPECT_EQ(store.read(kAda).record.value().revision, revision);
+  EXPECT_EQ(rank(), before);
 }
 
 }  // namespace
