@@ -59,7 +59,7 @@ struct Restorer {
     });
   }
 
-  // Whether the backup has that save, and the student was erased after the backup.
+  // Whether the backup has that save, and the student was erased after the backup had read it.
   bool is_proven_erased(const PositionKey& key, const Place& row) const {
     const auto found = backup.records_of_erased.find(key);
     if (!own || found == backup.records_of_erased.end()) return false;
@@ -171,11 +171,10 @@ struct Restorer {
     co_await write_entries(session, lacking);
   }
 
-  // For an erasure at `time` that the record does not know of, and that only times can place. No
-  // row counts as saved after the backup began, if that is known.
-  void apply_by_times(const StudentId& student, PositionRecord& backed_up, WallTime time,
-                      bool only_restored = false) {
-    if (time <= backed_up.erased) return;
+  // For an erasure at `time` that only times can place. No row counts as saved after the backup
+  // began, if that is known.
+  void judge_by_times(const StudentId& student, PositionRecord& backed_up, WallTime time,
+                      bool only_restored) {
     remove_rows(backed_up, [&](const Place& row) {
       if (only_restored && !row.restored) return false;
       if ((backup.began == 0 ? row.time : std::min(row.time, backup.began)) <= time) return true;
@@ -184,13 +183,27 @@ struct Restorer {
     });
   }
 
+  // The same, unless the record knows of that erasure or a later one.
+  void apply_by_times(const StudentId& student, PositionRecord& backed_up, WallTime time,
+                      bool only_restored = false) {
+    if (time > backed_up.erased) judge_by_times(student, backed_up, time, only_restored);
+  }
+
   // True if the student was erased, and no place is left.
   bool apply_ledger(const StudentId& student, PositionRecord& backed_up) {
     const WallTime latest = ledger.erased_at(student, backup.first_issuer);
     if (latest == 0) return false;
-    if (erased_after_backup(student) > backed_up.erased) return true;
+    if (erased_after_backup(student) != 0) return true;
     const std::uint64_t store = backup.store.value_or(0);
-    if (ledger.covers(store, backup.ledger_since)) {
+    const bool covered = ledger.covers(store, backup.ledger_since);
+    // Another store's record cannot know of one that was made here, however late its own is dated.
+    if (backup.store && !own && !(covered && backup.ledger_lines)) {
+      const WallTime here = ledger.erased_at(student, backup.first_issuer, [&](const auto& line) {
+        return line.store == session.layout().store;
+      });
+      if (here != 0) judge_by_times(student, backed_up, here, /*only_restored=*/false);
+    }
+    if (covered) {
       const auto since_its_store = [&](const Ledger::Line& line) {
         return !ledger.precedes(line, store);
       };

@@ -857,6 +857,20 @@ TEST(Restoring, ASecondErasureHoldsThoughTheFirstLiesInTheFuture) {
   EXPECT_THAT(fresh.places(), IsEmpty());
 }
 
+TEST(Restoring, AnErasureInANewStoreHoldsThoughTheLostOnesLiesInTheFuture) {
+  for (const bool same_ledger : {false, true}) {
+    Store lost(1, 2);
+    lost.erase("ada", at(kMonday + 1, 9));
+    lost.play(2000);
+    const Pages backup = lost.back_up();
+    Store store;
+    if (same_ledger) store.ledger_text = lost.ledger_text;
+    store.erase();
+    EXPECT_EQ(store.try_to_restore(backup, true).success, same_ledger) << "otherwise it asks";
+    EXPECT_THAT(store.places(), IsEmpty());
+  }
+}
+
 TEST(Restoring, AnErasureInAnotherStoresBackupDeletesNoLiveSave) {
   Store store;
   store.play_at(at(kMonday, 9), 70);
