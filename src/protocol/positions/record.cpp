@@ -30,6 +30,7 @@ void absorb(PlaceMark& mark, const PlaceMark& other) {
   mark.dropped = std::max(mark.dropped, other.dropped);
   mark.played = std::max(mark.played, other.played);
   mark.generation = std::max(mark.generation, other.generation);
+  mark.inherited = std::max(mark.inherited, other.inherited);
   mark.serial = std::max(mark.serial, other.serial);
 }
 

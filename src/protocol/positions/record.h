@@ -63,6 +63,7 @@ struct PlaceMark {
   WallTime generation = 0;               // The row's.
   std::uint64_t dropped = 0;             // Its sequence, if the cap took it.
   std::uint32_t serial = 0;              // Of too many marks, the highest stay.
+  std::uint16_t inherited = 0;           // The row's, for when the viewing goes on.
   bool operator==(const PlaceMark&) const = default;
 
   // Whoever made the mark may have lagged, so it says nothing of a row that is more than it saw.

@@ -43,6 +43,7 @@ PlayedRuns runs_of(const PlaceUpdate& update, const Place* own) {
 
 PlaceMark mark_for(const Place& row, WallTime time, const PositionRecord& held) {
   PlaceMark mark{row.viewing, row.frame, time, row.all_played(), row.generation};
+  mark.inherited = row.inherited;
   for (const PlaceMark& other : held.marks) mark.serial = std::max(mark.serial, other.serial + 1);
   return mark;
 }
@@ -72,8 +73,8 @@ PositionRecord row_and_mark(const PositionRecord& held, const PlaceUpdate& updat
   const Place* first = held.first();
   const bool listed = own != nullptr && held.is_visible(*own);
   const bool repeats = own != nullptr && own->sequence == row.sequence;
-  const bool overtakes = first == nullptr || first->restored ||
-                         (first->viewing != row.viewing && update.played_after > first->time);
+  const bool overtakes =
+      first == nullptr || (first->viewing != row.viewing && update.played_after > first->time);
   // A retry has the same frame, and may have a new sequence.
   const bool spent = !listed && mark != nullptr && mark->frame == row.frame &&
                      (update.from != row.frame || repeats);
@@ -97,12 +98,13 @@ PositionRecord row_and_mark(const PositionRecord& held, const PlaceUpdate& updat
                   : is_new && update.from ? kGlanceFrames
                                           : 0;
   if (mark != nullptr) {
-    if (own == nullptr) row.inherited = std::max(row.inherited, mark->played);
+    row.inherited = std::max(row.inherited, mark->inherited);
+    row.played = std::max<int>(row.played, mark->played - mark->inherited);
     row.time = std::max(row.time, mark->time);
   }
   WallTime after = 0;
   for (const Place& other : held.rows) after = std::max(after, other.time + 1);
-  rank_and_date(row, held, update, overtakes || source == first, after);
+  rank_and_date(row, held, update, overtakes || first->restored || source == first, after);
   if (source != nullptr && held.is_visible(*source)) {
     row.time = std::max(row.time, source->time + 1);
     change.marks = {mark_for(*source, row.time, held)};
@@ -141,12 +143,16 @@ std::optional<PositionRecord> with_save(const PositionRecord& held, const PlaceU
   const Place& saved = update.place;
   const Place* own = held.row_of(saved.viewing);
   const PlaceMark* mark = held.mark_of(saved.viewing);
-  if (own == nullptr && mark == nullptr && saved.generation < held.generation) return std::nullopt;
-  if (own != nullptr ? saved.sequence < own->sequence
-                     : mark != nullptr && saved.sequence <= mark->dropped)
-    return std::nullopt;
+  const bool follows_erasure = saved.generation >= held.generation;
+  if (own == nullptr && mark == nullptr && !follows_erasure) return std::nullopt;
+  const bool late = own != nullptr ? saved.sequence < own->sequence
+                                   : mark != nullptr && saved.sequence <= mark->dropped;
+  // It may be the last of an earlier sitting, and no later one tells what that played.
+  const bool adds_play = follows_erasure && update.runs && !update.runs->empty() &&
+                         update.cut.recording == held.progress.recording;
+  if (late && !adds_play) return std::nullopt;
 
-  PositionRecord change = row_and_mark(held, update);
+  PositionRecord change = late ? PositionRecord() : row_and_mark(held, update);
   change.generation = held.generation;
   change.day = update.day;
   if (held.redated != 0) change.redated = update.day;

@@ -72,7 +72,8 @@ void row_fields(auto& io, auto& row, auto& flags, auto& later_bytes) {
 }
 
 void mark_fields(auto& io, auto& mark) {
-  io(mark.viewing, mark.frame, mark.time, mark.played, mark.generation, mark.dropped, mark.serial);
+  io(mark.viewing, mark.frame, mark.time, mark.played, mark.generation, mark.dropped, mark.serial,
+     mark.inherited);
 }
 
 void optional_fields(auto& io, auto& record, unsigned char flags) {
@@ -134,7 +135,7 @@ void write(Writer& out, const PlayedRuns& runs) {
 
 void write_in_order(Writer& out, const PositionRecord& record) {
   const unsigned char flags = flags_of(record);
-  out.value.reserve(64 * (1 + record.rows.size()) + 42 * record.marks.size() - 24);
+  out.value.reserve(64 * (1 + record.rows.size()) + 44 * record.marks.size() - 24);
   out(kRecord, flags, record.day, static_cast<std::uint16_t>(record.rows.size()),
       static_cast<std::uint8_t>(record.marks.size()));
   optional_fields(out, record, flags);

@@ -44,7 +44,7 @@ PositionStore::Urgency PositionWriter::urgency() const {
   using enum PositionStore::Urgency;
   if (in_haste_) return kVictim;
   if (!hurried_) return kRoutine;
-  return saves_.is_new() && !in_hand_.save.awaited && !in_hand_.save.interrupted ? kSoon : kPrompt;
+  return in_hand_.early && !in_hand_.save.awaited && !in_hand_.save.interrupted ? kSoon : kPrompt;
 }
 
 void PositionWriter::begin_next(Time now) {

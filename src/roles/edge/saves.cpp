@@ -28,7 +28,7 @@ void Saves::begin_at(std::optional<Frame> frame) {
 }
 
 DatedSave Saves::dated(Time now, const wire::Save& save, bool with_play) {
-  DatedSave dated{save, store_.clock(now, key_)};
+  DatedSave dated{.save = save, .came = store_.clock(now, key_), .early = is_new()};
   // The lecture's end is no bound, as a trim can be undone.
   dated.save.position = std::min(save.position, kNoPosition - 1);
   if (const WallTime stamp = save.stamp.value_or(stamp_); stamp != 0) {
@@ -90,8 +90,9 @@ bool Saves::renews_rank(Time now, const PositionStore::Result& result) {
   if (std::exchange(intact_since_, result.intact_since) == result.intact_since) return false;
   const WallTime intact = std::min(
       first->time, before(store_.clock(now, key_), now - std::min(result.intact_since, now)));
-  rank_ = std::max(first->rank, intact);
-  return first->rank < intact;
+  if (first->rank >= intact) return false;
+  rank_ = first->time;
+  return true;
 }
 
 wire::Ticket Saves::ticket(Time now, const wire::Save& save, const PositionRecord& record) {

@@ -19,6 +19,7 @@ struct DatedSave {
   WallTime came = 0;
   WallTime written_after = 0;
   bool recent = false;  // Its stamp shows that it was not held up.
+  bool early = false;   // It came before its viewing had a row.
 };
 
 // Turns one viewing's saves into writes, and what the store then holds into answers.

@@ -25,6 +25,8 @@ TEST(Wire, PlayerMessagesSurviveARoundTrip) {
         R"({"type":"halt","before":0})",
         R"({"type":"save","sequence":4,"position":1200,"epoch":0})",
         R"({"type":"save","sequence":4,"position":1200,"interrupted":1210,"epoch":2,"claim":true})",
+        R"({"type":"save","sequence":4,"position":9,"epoch":0,"paused_ms":900000000,"stamp":7,)"
+        R"("stamp_ms":40,"played":9,"runs":[0,9],"rank":6})",
         R"({"type":"beat"})"}) {
     const Decoded<PlayerMessage> decoded = decode_player_message(text);
     ASSERT_EQ(decoded.index(), 0) << text;
@@ -77,6 +79,7 @@ TEST(Wire, SaysWhatIsWrongWithAPlayersMessage) {
       {play + R"("reason":"recover","viewing":1})", R"("frame" is required)"},
       {play + R"("save":3})", "must be an object"},
       {R"({"type":"save","sequence":0,"position":1,"epoch":0})", "starts at 1"},
+      {R"({"type":"save","sequence":1,"position":1,"epoch":0,"runs":[3]})", "pairs of frames"},
       {R"({"type":"save","sequence":1,"position":1})", R"("epoch" is required)"},
       {play + R"("save":{"sequence":1,"position":1}})", R"("epoch" is required)"},
   };

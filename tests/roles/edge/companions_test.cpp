@@ -17,10 +17,12 @@ class Companions : public EdgeBench {
                     .stream = stream,
                     .due_in = due_in});
   }
-  // The second student's other device has saved a place, so each of their claims gets a ticket.
+  // The second student's other device has saved a place, and the store's clocks differ too much to
+  // tell when, so each of their claims gets a ticket.
   // Their stream server is killed, and the second has been asked for their place.
   std::pair<Client&, Client&> interrupt_a_pair() {
     start();
+    store.clock_doubt = 1min;
     Client& phone = connect({.lecture = 7, .frame = 9, .feed = false}, "bob");
     world.run_for(100ms);
     phone.save(9);
@@ -33,9 +35,13 @@ class Companions : public EdgeBench {
     while (bob.told<wire::Interrupted>().empty()) world.run_for(1ms);
     return {ann, bob};
   }
-  static void claim(Client& client, std::uint64_t epoch = 0) {
+  static void claim(Client& client, std::uint64_t stamp = 0) {
     const Frame frame = client.told<wire::Interrupted>().at(0).frame;
-    client.send(wire::Save{++client.sequence, frame, frame, epoch, true});
+    client.send(wire::Save{.sequence = ++client.sequence,
+                           .position = frame,
+                           .interrupted = frame,
+                           .claim = true,
+                           .stamp = stamp});
   }
   static void expect_undisturbed(const Client& client) {
     EXPECT_TRUE(client.in_order());
@@ -93,7 +99,7 @@ TEST_F(Companions, OneWhoKeepsSavingDelaysNobody) {
   world.run_for(20ms);
   store.latency = 20ms;
   for (int turn = 0; turn < 200; ++turn) {
-    claim(bob, bob.told<wire::Ticket>().at(0).epoch);
+    claim(bob, bob.told<wire::Ticket>().at(0).stamp);
     world.run_for(8ms);
   }
   expect_undisturbed(ann);
@@ -106,7 +112,7 @@ TEST_F(Companions, TheStoresTimeDoesNotCountAgainstOneWhoAnswersATicket) {
   claim(bob);
   while (bob.told<wire::Ticket>().empty()) world.run_for(1ms);
   world.run_for(100ms);
-  claim(bob, bob.told<wire::Ticket>()[0].epoch);
+  claim(bob, bob.told<wire::Ticket>()[0].stamp);
   world.run_for(3s);
   EXPECT_TRUE(bob.told<wire::Detached>().empty());
   EXPECT_EQ(bob.next(), ann.next());

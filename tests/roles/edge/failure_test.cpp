@@ -89,9 +89,6 @@ TEST_F(Failure, ASupersededViewerOwesNoAnswerAndGoesOn) {
   world.run_for(100ms);
   phone.send(wire::Save{.sequence = 1, .position = 5002, .claim = true});
   world.run_for(100ms);
-  const std::uint64_t epoch = phone.told<wire::Ticket>().at(0).epoch;
-  phone.send(wire::Save{.sequence = 2, .position = 5002, .epoch = epoch, .claim = true});
-  world.run_for(100ms);
   laptop.save(10);
   world.run_for(1s);
   ASSERT_EQ(laptop.told<wire::Unsaved>().at(0).reason, wire::UnsavedReason::kSuperseded);
@@ -387,7 +384,8 @@ TEST_F(Failure, AVictimWhoIsSentToAnEdgeThatCanSaveHearsOfNoLaterFailure) {
 
 TEST_F(Failure, ASaveThatIsMerelySlowRewindsNobody) {
   start();
-  store.latency = 900ms;  // With its ticket, the save outlasts the gathering.
+  store.gives_up_after = 3s;
+  store.latency = 1800ms;  // The save outlasts the gathering.
   const Client& client = recover(5000, 42);
   world.run_for(3s);
   EXPECT_TRUE(client.told<wire::Rewound>().empty());

@@ -86,6 +86,8 @@ class Saving : public EdgeBench {
     for (const Place& place : store.records.at(kAna).value().shown()) frames.push_back(place.frame);
     return frames;
   }
+  // The store's clocks then differ too much to tell who played last.
+  void need_tickets() { store.clock_doubt = 1min; }
   void erase() { merge_into(store.records[kAna], erasure_at(store.clock(world.now(), kAna))); }
   void send(Client& client, wire::Save save) {
     save.sequence = ++client.sequence;
@@ -121,6 +123,7 @@ class Saving : public EdgeBench {
 };
 
 TEST_F(Saving, OnlyASaveThatNobodyWaitsForIsGathered) {
+  need_tickets();
   using enum PositionStore::Urgency;
   Client& laptop = watch_and_save(100);
   EXPECT_EQ(store.urgency, kSoon) << "a first save may need a ticket before a pause";
@@ -293,11 +296,13 @@ TEST_F(Saving, APlaceBeyondATrimIsNotReplacedByPlayingFromTheStart) {
 }
 
 TEST_F(Saving, AnOfferStandsWhileASecondClaimIsOnItsWay) {
+  need_tickets();
   watch_and_save(900);
   Client& client = watch(100);
   save(client, 100, 0, /*claim=*/true);
-  save(client, 110, 0, /*claim=*/true);
-  save(client, 120, client.told<wire::Ticket>().at(0).epoch, /*claim=*/true);
+  send(client, {.position = 110, .claim = true, .stamp = 0});
+  ASSERT_EQ(client.told<wire::Ticket>().size(), 2U);
+  send(client, {.position = 120, .claim = true, .stamp = client.told<wire::Ticket>().at(0).stamp});
   EXPECT_EQ(continues_at(), 120U);
 }
 
@@ -367,7 +372,9 @@ TEST_F(Saving, APauseThatWasHeldUpOvertakesNoLaterSave) {
 TEST_F(Saving, APauseGoesFirstThoughItsPageAnswersNoTicket) {
   watch_and_save(900);
   Client& phone = start_in_an_outage(5000);
+  store.quorum = false;
   send(phone, {.position = 5001, .claim = true, .pressed_ago = 0s, .stamp = 0});
+  store.quorum = true;
   send(phone, {.position = 5100, .pressed_ago = 1s, .paused_ago = 0s, .stamp = 0});
   EXPECT_THAT(places(), ElementsAre(5100, 900));
 }
@@ -377,8 +384,10 @@ TEST_F(Saving, APauseWithNoTicketCountsFromTheAdmissionAndTheTimePlayedSince) {
     Client& laptop = watch_and_save(900);
     Client& phone = start_in_an_outage(5000);
     const Time pressed = world.now();
+    store.quorum = false;
     send(phone, {.position = 5001, .claim = true, .pressed_ago = 0s, .stamp = 0});
     world.run_for(1s);
+    store.quorum = true;
     save(laptop, 1000);
     const Time saved = world.now();
     world.run_for(5s);
@@ -390,13 +399,44 @@ TEST_F(Saving, APauseWithNoTicketCountsFromTheAdmissionAndTheTimePlayedSince) {
   }
 }
 
-// journal/bugs/closed-pause-goes-second.md
-TEST_F(Saving, KnownBugAClosedPagesOnlySaveStaysBehindOneMadeSinceItsAdmission) {
-  Client& laptop = watch_and_save(900);
-  Client& phone = watch(5000);
-  save(laptop, 1000);
-  send(phone, {.position = 5100, .pressed_ago = 2s, .paused_ago = 0s, .stamp = 0});
-  EXPECT_THAT(places(), ElementsAre(1000, 5100));
+TEST_F(Saving, AClosedPagesOnlySaveIsDatedByItsStamp) {
+  for (const bool held_up : {false, true}) {
+    Client& laptop = watch_and_save(900);
+    Client& phone = watch(5000);
+    const Time admitted = world.now();
+    save(laptop, 1000);
+    send(phone, {.position = 5100,
+                 .pressed_ago = 2s,
+                 .paused_ago = 0s,
+                 .stamp = phone.told<wire::Admitted>().at(0).clock,
+                 .stamp_ago = held_up ? 0s : world.now() - admitted});
+    EXPECT_EQ(places(),
+              held_up ? (std::vector<Frame>{1000, 5100}) : (std::vector<Frame>{5100, 1000}));
+    store.records.clear();
+  }
+}
+
+TEST_F(Saving, FourGlancesPushOutNoPlaceThatWasWatchedTo) {
+  send(watch(0), {.position = 4625, .claim = true, .client = 1, .played = 4625});
+  for (const Frame link : {50, 175, 300, 425})
+    send(watch(link), {.position = link + 50, .claim = true, .client = 1, .played = 50});
+  EXPECT_THAT(places(), ElementsAre(475, 350, 225, 4625));
+  Client& next = watch(9000);
+  send(next, {.position = 9001, .claim = true, .played = 1});
+  const std::vector<wire::KeptPlace> others = next.told<wire::Saved>().at(0).places;
+  EXPECT_TRUE(others.front().glance);
+  EXPECT_FALSE(others.back().glance);
+}
+
+TEST_F(Saving, WatchedGoesByWhatAllViewingsHavePlayed) {
+  const LectureCut cut = cut_of(library.find(7, 0).value());
+  const auto watched = [&] { return store.records.at(kAna).value().watched(cut); };
+  send(watch(0), {.position = kSyntheticFrames, .claim = true, .played = 675, .runs = {0, 675}});
+  EXPECT_FALSE(watched()) << "a jump to the end";
+  send(watch(600), {.position = 81'000, .claim = true, .played = 80'400, .runs = {600, 81'000}});
+  EXPECT_TRUE(watched());
+  send(watch(50), {.position = 75, .claim = true, .played = 25, .runs = {50, 75}});
+  EXPECT_TRUE(watched()) << "a glance";
 }
 
 TEST_F(Saving, APauseOvertakesNothingByAClockThatMayBeFast) {
@@ -449,41 +489,39 @@ TEST_F(Saving, ANewSittingThatEndsAtAReplacedFrameGoesFirst) {
   EXPECT_THAT(places(), ElementsAre(100, 125));
 }
 
-// As when the student takes an offer. A player with no stamps cannot say so.
+// As when the student takes an offer.
 TEST_F(Saving, AReplacedPlaceIsKeptAgainIfItsPlayerAsksForThat) {
-  for (const wire::Save& again :
-       {wire::Save{.position = 100, .from = 100, .paused_ago = 1min, .stamp = 0},
-        wire::Save{.position = 100}}) {
-    Client& laptop = watch_and_save(100);
-    reload(std::nullopt, 0);
-    send(laptop, again);
-    EXPECT_THAT(places(), ElementsAre(125, 100));
-    store.records.clear();
-  }
+  Client& laptop = watch_and_save(100);
+  reload(std::nullopt, 0);
+  send(laptop, {.position = 100});
+  EXPECT_THAT(places(), ElementsAre(125));
+  send(laptop, {.position = 100, .from = 100, .paused_ago = 1min, .stamp = 0});
+  EXPECT_THAT(places(), ElementsAre(125, 100));
 }
 
-TEST_F(Saving, APlaceStaysUntilItsNoteIsStored) {
+TEST_F(Saving, APlaceStaysUntilTheOneThatContinuesItIsStored) {
   watch_and_save(100);
   Client& phone = play(std::nullopt, "ana");
   world.run_for(100ms);
-  store.takes_notes = false;
+  store.quorum = false;
   claim(phone, 125);
   EXPECT_EQ(phone.told<wire::Unsaved>().at(0).reason, wire::UnsavedReason::kNoQuorum);
   EXPECT_THAT(places(), ElementsAre(100));
-  store.takes_notes = true;
+  store.quorum = true;
   claim(phone, 150);
   EXPECT_THAT(places(), ElementsAre(150));
 }
 
-TEST_F(Saving, ASecondLateSaveDoesNotPassForTheAnswerToTheFirstOnesTicket) {
+TEST_F(Saving, LateSavesOfAReplacedPlaceBringNothingBack) {
   Client& old = watch_and_save(100);
-  const std::uint64_t epoch = old.told<wire::Saved>().back().epoch;
+  Client& moved = reconnect(old);
+  moved.sequence = 3;
+  save(moved, 130);
   reload(std::nullopt, 0);
-  for (const Frame position : {110, 120})
-    send(old, {.position = position, .epoch = epoch, .stamp = 0});
-  EXPECT_THAT(places(), ElementsAre(125));
-  send(old, {.position = 700, .epoch = epoch, .stamp = old.told<wire::Ticket>().at(0).stamp});
-  EXPECT_THAT(places(), ElementsAre(125, 700));
+  for (const Frame position : {110, 120}) send(old, {.position = position, .stamp = 0});
+  EXPECT_THAT(places(), ElementsAre(155));
+  send(moved, {.position = 700, .stamp = 0});
+  EXPECT_THAT(places(), ElementsAre(155, 700));
 }
 
 TEST_F(Saving, WatchingAgainReplacesTheFinishedPlace) {
@@ -642,6 +680,7 @@ TEST_F(Saving, ADevicesStoppedViewingFollowsItsEarlierOneWithNoTicket) {
 }
 
 TEST_F(Saving, ATicketCountsOnlyOnceThePlayerHasTakenItUp) {
+  need_tickets();
   watch_and_save(900);
   Client& client = watch(100);
   save(client, 100, 0, /*claim=*/true);
@@ -654,6 +693,7 @@ TEST_F(Saving, ATicketCountsOnlyOnceThePlayerHasTakenItUp) {
 }
 
 TEST_F(Saving, ATicketDisplacesNoLaterPlaceThanTheOneThatItNamed) {
+  need_tickets();
   Client& owner = watch_and_save(900);
   Client& client = watch(100);
   save(client, 100, 0, /*claim=*/true);
@@ -733,14 +773,14 @@ TEST_F(Saving, APressThatWasMadeOfflineBeforeAnErasureGetsNoTicket) {
   EXPECT_THAT(places(), ElementsAre(1225));
 }
 
-TEST_F(Saving, APressThatIsDaysOldGetsATicketOnlyIfItCameAfterTheErasure) {
+TEST_F(Saving, APressThatIsDaysOldSavesOnlyIfItCameAfterTheErasure) {
   merge_into(store.records[kAna], erasure_at(store.clock(world.now(), kAna) - 48h / 1us));
   Client& client = start_in_an_outage(900);
-  send(client, {.position = 1200, .claim = true, .stamp = 0, .pressed_s = 49h / 1s});
+  send(client, {.position = 1200, .claim = true, .pressed_ago = 49h, .stamp = 0});
   EXPECT_THAT(client.told<wire::Ticket>(), ElementsAre());
   EXPECT_FALSE(client.told<wire::Unsaved>().back().kept);
-  send(client, {.position = 1200, .claim = true, .stamp = 0, .pressed_s = 47h / 1s});
-  EXPECT_EQ(client.told<wire::Ticket>().size(), 1U);
+  send(client, {.position = 1200, .claim = true, .pressed_ago = 47h, .stamp = 0});
+  EXPECT_THAT(places(), ElementsAre(1200));
 }
 
 TEST_F(Saving, AFirstSaveThatComesWithARecoveryIsRefusedOnlyIfItsPressWasBeforeTheErasure) {
@@ -788,6 +828,7 @@ TEST_F(Saving, ATicketDatesThePressOfAPauseOnAConnectionThatIsOlderThanTheErasur
 }
 
 TEST_F(Saving, ATicketListsThePlacesOrSaysThatTheyWereNotRead) {
+  need_tickets();
   watch_and_save(100);
   Client& phone = connect({.lecture = 7, .frame = 900, .feed = false}, "ana");
   for (const auto& [name, server] : servers) world.cut(name, "*");
@@ -796,7 +837,7 @@ TEST_F(Saving, ATicketListsThePlacesOrSaysThatTheyWereNotRead) {
   save(phone, 900, {}, true);
   EXPECT_TRUE(phone.told<wire::Ticket>().at(0).unread);
   store.quorum = true;
-  save(phone, 900, {}, true);
+  send(phone, {.position = 900, .claim = true, .stamp = 0});
   const wire::Ticket read = phone.told<wire::Ticket>().at(1);
   EXPECT_FALSE(read.unread);
   EXPECT_EQ(read.places.at(0).frame, places().front());
@@ -819,7 +860,7 @@ TEST_F(Saving, APauseWithinAnOutageIsSavedIfPlayWasPressedAfterTheErasure) {
 
 TEST_F(Saving, AViewingThatBeganBeforeTheUpgradeSavesOnAndIsThenOvertaken) {
   const std::uint64_t epoch = 479'999h / 1us;
-  store.records[kAna] = {.places = {{77, 40, 700, epoch}}, .revision = {epoch, 1}};
+  store.records[kAna] = {.rows = {{77, 40, 700, epoch, 0, epoch, epoch}}};
   Client& client = connect(
       {.lecture = 7, .frame = 700, .reason = wire::PlayReason::kSeek, .viewing = 77}, "ana");
   world.run_for(100ms);
@@ -834,7 +875,8 @@ TEST_F(Saving, AViewingThatBeganBeforeTheUpgradeSavesOnAndIsThenOvertaken) {
 }
 
 TEST_F(Saving, AHugeEpochThatAnEarlierReleaseStoredLocksNobodyOut) {
-  store.records[kAna] = {.places = {{77, 1, 5}}, .revision = {wire::kLargestInteger / 2 + 9, 1}};
+  const std::uint64_t huge = wire::kLargestInteger / 2 + 9;
+  store.records[kAna] = {.rows = {{77, 1, 5, huge, 0, huge, huge}}};
   for (const Frame position : {100, 200}) {
     watch_and_save(position);
     EXPECT_EQ(continues_at(), position);
@@ -852,6 +894,7 @@ TEST_F(Saving, AnAbsurdEpochDoesNotLockTheStudentOut) {
 
 // As after the retention period, or the loss of every disk.
 TEST_F(Saving, ATicketOfALostRecordDisplacesNothing) {
+  need_tickets();
   for (const bool reconnects : {false, true}) {
     watch_and_save(100);
     Client& laptop = watch_and_save(500);
@@ -876,7 +919,8 @@ TEST_F(Saving, ALoneDeviceSavesOnWhenItsRecordIsLost) {
 }
 
 TEST_F(Saving, ATicketOfOneStudentOvertakesNothingOfAnothers) {
-  store.records[{"bob", 7}] = {.places = {{77, 1, 30'000}}, .revision = {1, 1}};
+  store.records[{"bob", 7}] = {
+      .rows = {{.viewing = 77, .sequence = 1, .frame = 30'000, .rank = 1}}};
   watch_and_save(100);
   const Client& ana = watch_and_save(50);
   Client& as_bob = connect(seek(ana, 0), "bob");
@@ -888,15 +932,15 @@ TEST_F(Saving, ATicketOfOneStudentOvertakesNothingOfAnothers) {
 TEST_F(Saving, AfterALossTheViewingThatHadOvertakenAPlaceDoesSoAgain) {
   Client& tab = watch_and_save(30'000);
   const auto go_back_to_a_save_of = [&](Duration time) {
-    store.records[kAna] = {.places = {{77, 1, 1000, static_cast<WallTime>(time / 1us)}},
-                           .revision = {1, 1}};
+    store.records[kAna] = {.rows = {{77, 1, 1000, static_cast<WallTime>(time / 1us), 0, 1}}};
     store.intact_since = world.now();
   };
   go_back_to_a_save_of(store.started - 1h);
-  save(reconnect(tab), 31'000);
+  const std::uint64_t rank = tab.told<wire::Saved>().back().rank;
+  send(reconnect(tab), {.position = 31'000, .rank = rank});
   EXPECT_THAT(places(), ElementsAre(31'000, 1000));
   go_back_to_a_save_of(store.started + world.now().time_since_epoch());
-  save(reconnect(tab), 32'000);
+  send(reconnect(tab), {.position = 32'000, .rank = rank});
   EXPECT_THAT(places(), ElementsAre(1000, 32'000));
 }
 
@@ -932,26 +976,30 @@ TEST_F(Saving, AnOfferNeverShowsAPlaceThatHasBeenErasedSinceTheStart) {
   EXPECT_EQ(client.told<wire::Ticket>().at(0).position, std::nullopt);
 }
 
-TEST_F(Saving, ASaveIsNotLostToAListThatWasBeingMadeWithoutIt) {
+TEST_F(Saving, ASaveIsNotLostToAViewingThatContinuedWithoutSeeingIt) {
   Client& client = watch_and_save(100);
-  PositionRecord next = store.records.at(kAna).value();
-  ++next.revision.counter;
-  next.reserved = next.revision;
-  merge_into(store.records[kAna], reservation(next.revision));
+  std::optional<PositionRecord> lagging = store.records.at(kAna);
   save(client, 200);
   EXPECT_EQ(client.told<wire::Saved>().back().position, 200U);
-  merge_into(store.records[kAna], next);
-  EXPECT_EQ(continues_at(), 200U);
+  merge_into(lagging,
+             PlaceUpdate{.place = {77, 1, 125, store.clock(world.now(), kAna)}, .from = 100});
+  merge_into(store.records[kAna], lagging.value());
+  EXPECT_THAT(places(), ElementsAre(125, 200));
 }
 
-TEST_F(Saving, AFirstSaveCostsTwoWritesAndEachLaterOneOne) {
+TEST_F(Saving, EverySaveCostsOneWrite) {
   const int& operations = store.operations[{"ana", 7}];
   Client& client = watch_and_save(100);
-  EXPECT_EQ(operations, 2);
+  EXPECT_EQ(operations, 1);
   save(client, 200);
-  EXPECT_EQ(operations, 3);
+  EXPECT_EQ(operations, 2);
   save(reconnect(client), 300);
-  EXPECT_EQ(operations, 4);
+  EXPECT_EQ(operations, 3);
+  for (const std::uint32_t browser : {1, 2, 3, 4}) reload(1000 * browser, browser);
+  EXPECT_EQ(operations, 7) << "over another place, and pushing one out";
+  reload(4025, 4);
+  EXPECT_EQ(operations, 8) << "replacing one";
+  EXPECT_THAT(places(), ElementsAre(4050, 3025, 2025, 1025));
 }
 
 TEST_F(Saving, AFirstSaveWithNoQuorumIsRefusedInTime) {
