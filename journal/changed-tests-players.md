@@ -10,6 +10,7 @@
 | `failures.test.ts`: a recovery's save has the epoch 3 | It makes no claim | The epoch is now 0 until an erasure. `played.txt` checks that one is kept |
 | `failures_test.cpp`: a play at frame 100 sends `from` | A viewing that continues at 100 does. `played.txt` checks that a link does not | A link could otherwise never be a glance |
 | `course.test.ts` and `screens.test.ts` finished a lecture with the End key | They play it through | A jump no longer makes it watched |
+| `course.test.ts` played a lecture whole, stepped back, and expected it under *Continue watching* | It plays the last 40% | The whole is watched, and stays so |
 | `screens.test.ts`: a look leaves *Watched* "until it is continued", and an expected failure for other browsers | It stays watched, on every device | Only an erasure, retention or a new recording takes it away |
 | `place.test.ts`: ten reloads, and a place that was passed | The page's saves tell of a minute's play | These are rules for places that are no glances |
 | `fallback.test.ts`: a paused return asks until it can save, and two tests that awaited that save | The return waits until HLS has saved, and the store is then read | HLS saves by itself |

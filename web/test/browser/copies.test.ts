@@ -136,7 +136,7 @@ for (const [lack, script] of Object.entries({ decoder: NO_DECODER, WebSockets: N
 test("on a network that refuses WebSockets it plays HLS, until the student is signed out", async (t) => {
   const { page } = await open(t, { script: NO_SOCKETS, width: 360 }, `${lecture}&t=40`);
   await page.locator("#start").click();
-  await page.getByText("doesn’t save your place").waitFor();
+  await page.getByText("so this is a simpler one").waitFor();
   await until(page, `${SHOWN} > 1010`);
   await assertAccessible(page);
   assert(await page.locator("#download").isVisible());

@@ -122,7 +122,9 @@ test("it offers to continue a lecture that lies beyond the first page", async (t
   const options = { student: "bea", course: "long" };
   const viewer = await open(t, { ...options, query: "?lecture=100055" });
   await viewer.page.locator("#frame.ready").waitFor();
-  await viewer.page.locator("#start").click();
+  // Played whole, it would be watched.
+  await viewer.page.evaluate(() => (player.currentTime = 0.6));
+  await viewer.page.evaluate(() => player.play());
   await viewer.until(() => player.paused && player.currentTime === 1);
   await viewer.page.evaluate(() => (player.currentTime = 0.4));
   await viewer.pauseAndSave();
