@@ -18,7 +18,7 @@ REWRITE_LIMIT = 15.0
 
 
 def save(cluster: Cluster, student: str, *positions: int) -> None:
-    """Each in a viewing of its own, so that the ticket rises."""
+    """Each in a viewing of its own, which then goes first."""
     for position in positions:
         with closing(Device(cluster, student, cluster.up("edge")[0])) as device:
             device.press(position)

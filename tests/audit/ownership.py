@@ -1,4 +1,4 @@
-"""Devices that keep their tickets, and contend for one position. Each returns what it saw."""
+"""Devices that date their saves, and contend for one position. Each returns what it saw."""
 
 import random
 import time
@@ -7,10 +7,12 @@ from contextlib import ExitStack, closing
 from bare import Message, Viewer, read_places, require, require_position
 from cluster import Cluster
 from faults import OUTAGE, fail
+from record import FRAME_RATE
 from stage import Stage
 
 RACES = 8
 MOST_TICKETS = 6  # For one press of play, against rivals that have stopped.
+GLANCE = 30 * FRAME_RATE
 
 
 class Device(Viewer):
@@ -21,14 +23,22 @@ class Device(Viewer):
     ) -> None:
         super().__init__(cluster, student, edge)
         self.client = client
-        self.viewing = self.play(frame=0, feed=False, **fields)["viewing"]
+        admitted = self.play(frame=0, feed=False, **fields)
+        self.viewing = admitted["viewing"]
+        self.stamp, self.stamped = admitted["clock"], time.monotonic()
         self.sequence = self.epoch = self.position = 0
+        self.played = GLANCE
         self.offered: int | None = None  # The other device's position.
 
-    def post(self, position: int, claim: bool = False) -> None:
+    def write(self, position: int, claim: bool = False) -> Message:
+        """A save that is dated now, whenever it is sent."""
         self.sequence, self.position = self.sequence + 1, position
-        ticket = {"epoch": self.epoch, "claim": claim}
-        self.send("save", sequence=self.sequence, position=position, client=self.client, **ticket)
+        date = {"stamp": self.stamp, "stamp_ms": int(1000 * (time.monotonic() - self.stamped))}
+        own = {"epoch": self.epoch, "client": self.client, "played": self.played}
+        return {"sequence": self.sequence, "position": position, "claim": claim} | date | own
+
+    def post(self, position: int, claim: bool = False) -> None:
+        self.send("save", **self.write(position, claim))
 
     def answer(self) -> Message:
         while (answer := self.expect("saved", "unsaved", "ticket"))["sequence"] != self.sequence:
@@ -36,6 +46,9 @@ class Device(Viewer):
         if answer["type"] == "saved":
             require(answer["position"] == self.position, f"saved {self.position}, and got {answer}")
             self.epoch = answer["epoch"]
+        if answer["type"] == "ticket":
+            self.stamp, self.stamped = answer["stamp"], time.monotonic()
+        self.offered = next((place["frame"] for place in answer.get("places", [])), None)
         return answer
 
     def press(self, position: int) -> None:
@@ -45,11 +58,10 @@ class Device(Viewer):
             if (answer := self.answer())["type"] == "saved":
                 return
             require(answer["type"] == "ticket", f"the only device that plays got {answer}")
-            self.epoch, self.offered = answer["epoch"], answer.get("position")
         require(False, f"no acknowledgement after {MOST_TICKETS} tickets")
 
     def go_on(self, position: int) -> Message:
-        """A save with no press. A ticket is forgotten."""
+        """A save with no press."""
         for _ in range(MOST_TICKETS):
             self.post(position)
             if (answer := self.answer())["type"] != "ticket":
@@ -88,19 +100,36 @@ def taking_it_back(stage: Stage, edges: list[str]) -> str:
 
 
 def tabs_that_leave(stage: Stage, edges: list[str]) -> str:
-    """Each tab names the owner's viewing, as players of 0.2.0 did, and leaves its ticket unused."""
+    """Each tab names the owner's viewing, as players of 0.2.0 did, and its claim comes late."""
     cluster = stage.cluster
     with closing(Device(cluster, "tabs", edges[0])) as owner:
         owner.press(900)
         for number, edge in enumerate(edges):
             with closing(Device(cluster, "tabs", edge, viewing=owner.viewing)) as tab:
                 require(tab.viewing != owner.viewing, "two tabs got one id")
-                tab.post(40000, claim=True)
-                require((answer := tab.answer())["type"] == "ticket", f"a new tab got {answer}")
-            require_position(cluster, "tabs", 900 + number)
-            answer = owner.go_on(901 + number)
-            require(answer["type"] == "saved", f"after a tab had left, the owner got {answer}")
-    return "the owner saved on"
+                claim = tab.write(40000 + number, claim=True)
+                answer = owner.go_on(901 + number)
+                require(answer["type"] == "saved", f"beside the tabs, the owner got {answer}")
+                time.sleep(0.2)  # For the replica that the quorum did not wait for.
+                tab.send("save", **claim)
+                require((answer := tab.answer())["type"] == "ticket", f"a late tab got {answer}")
+            found = read_places(cluster, "tabs", edge)
+            require(found[:2] == [901 + number, 40000 + number], f"a tab left {found}")
+    return "the owner saved on, and each tab's place was kept behind it"
+
+
+def glances(stage: Stage, edges: list[str]) -> str:
+    """The browser that has watched opens twelve search results, for two seconds each."""
+    cluster = stage.cluster
+    with closing(Device(cluster, "glances", edges[0], client=1)) as watched:
+        watched.press(30000)
+    for number in range(12):
+        with closing(Device(cluster, "glances", edges[number % len(edges)], client=1)) as look:
+            look.played = 2 * FRAME_RATE
+            look.press(100 + number)
+    found = read_places(cluster, "glances", edges[0])
+    require(found == [111, 110, 109, 30000], f"after twelve glances, the places are {found}")
+    return "the watched place stayed"
 
 
 def reloads(stage: Stage, edges: list[str]) -> str:
@@ -144,21 +173,20 @@ def race(stage: Stage, edges: list[str], number: int, until: float) -> str:
         devices = [stack.enter_context(closing(Device(cluster, student, edge))) for edge in edges]
         while stage.now() < until:
             playing, *others = chance.sample(devices, len(devices))
-            for other in others:
-                other.post(chance.randrange(50000, 80000), claim=chance.random() < 0.5)
+            late = [o.write(chance.randrange(50000, 80000), chance.random() < 0.5) for o in others]
+            time.sleep(0.4)
+            for other, save in zip(others, late):
+                other.send("save", **save)
             time.sleep(chance.choice([0, 0.001, 0.005]))
             playing.press(position := chance.randrange(1, 40000))
             for other in others:
-                # A ticket acknowledges nothing, so a device that has paused meanwhile saves again.
-                if other.answer()["type"] == "ticket":
-                    other.go_on(other.position)
+                other.answer()  # With a ticket too, its place must be listed.
             found = read_places(cluster, student, chance.choice(edges))
             require(found[:1] == [position], f"turn {turns}: {position} was displaced by {found}")
             last = sorted(device.position for device in devices)
             require(sorted(found) == last, f"turn {turns}: {found} are kept in place of {last}")
             chance.choice(others).require_superseded(position)
             turns += 1
-            time.sleep(0.4)
     return f"{turns} turns, and the last to press play was first after each, and all three were kept"
 
 
@@ -170,6 +198,7 @@ def tickets(stage: Stage) -> None:
     stage.begin(taking_it_back, edges)
     stage.begin(tabs_that_leave, edges)
     stage.begin(reloads, edges)
+    stage.begin(glances, edges)
     for number in range(RACES):
         stage.begin(race, edges, number, stage.history.end - 3, remark=f" {number}")
     stage.at(15)

@@ -54,10 +54,18 @@ void lecture(std::string_view input) try {
 }
 
 void backup(std::string_view input) try {
+  PositionRecord held;
   for (const store::Entry& entry :
        store::unpack_entries(input).value_or(std::vector<store::Entry>{})) {
     store::decode_key(entry.key);
-    store::decode_value(entry.value);
+    // As a replica takes what it is sent, and an edge reads the result.
+    const std::optional<PlaceUpdate> update = store::decode_update(entry.value);
+    const auto record = update ? accepted(held, *update) : store::decode_value(entry.value);
+    held = merged(held, record.value_or(PositionRecord()));
+    held.shown();
+    held.watched({.frames = {0, 1000}});
+    invariant(store::parse_value(store::bytes_of(store::encode_value(held))).has_value(),
+              "what a replica stores can be read");
   }
   store::unpack_trusted(store::upgraded_entries(input).value_or(""));
   store::BackupFileReader reader(scratch_file("backup", input));

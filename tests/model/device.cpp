@@ -1,10 +1,21 @@
 #include "model/device.h"
 
-namespace convoy::testing {
+#include <fmt/format.h>
 
-Device::Device(Host& host, Ledger& ledger, std::uint32_t seed)
-    : host_(host), ledger_(ledger), context_{host, *this, *this, *this, {}, Random(seed)} {
-  host.add_actor(*this);
+namespace convoy::testing {
+namespace {
+
+constexpr std::size_t kMostOpenLinks = 5;
+
+}  // namespace
+
+Device::Device(World& world, Ledger& ledger, std::uint32_t browser, std::uint32_t seed)
+    : world_(world),
+      host_(world.host(fmt::format("d{}", browser))),
+      ledger_(ledger),
+      browser_(browser),
+      context_{host_, *this, *this, *this, {}, Random(seed)} {
+  host_.add_actor(*this);
 }
 
 void Device::start(const Address& edge, bool reloaded, bool continues) {
@@ -30,11 +41,24 @@ void Device::dial(const Address& edge, wire::Play play) {
   link_ = host_.dial_edge(edge, kModelKey.student, wire::encode(play), *this);
   link_ready_ = false;
   links_[link_] = {sitting_};
+  // An edge allows a student only so many.
+  if (links_.size() > kMostOpenLinks) {
+    host_.close(links_.begin()->first);
+    links_.erase(links_.begin());
+  }
+}
+
+void Device::lose_link() {
+  if (connected()) poll(host_.now());
+  links_.at(link_).sitting = 0;
+  link_ready_ = false;
 }
 
 void Device::press() {
   playing_ = true;
+  pressed_at_ = world_.now();
   saver_.value().press(host_.now());
+  if (context_.device.id != 0) ledger_.on_press(context_.device.id, pressed_at_);
 }
 
 void Device::pause() {
@@ -49,11 +73,8 @@ void Device::save(Frame position) {
   host_.post({}, [](Time) {});
 }
 
-void Device::hold_foreign_ticket(std::uint64_t epoch) {
-  if (admitted())
-    saver_.value().on_saved(
-        host_.now(),
-        {.sequence = acknowledged_.sequence, .position = acknowledged_.position, .epoch = epoch});
+void Device::show(Frame first, Frame end) {
+  if (playing_) saver_.value().on_shown(first, end);
 }
 
 void Device::note_playing() {
@@ -78,7 +99,7 @@ void Device::on_message(Time now, LinkId link, Encoding, std::string_view text) 
     ledger_.on_told(unsaved->places);
   }
   if (unsaved != nullptr && !unsaved->kept && unsaved->reason == wire::UnsavedReason::kSuperseded) {
-    ledger_.complain("a save is refused, though nobody was erased");
+    ledger_.on_refused();
   }
   const auto* admitted = std::get_if<wire::Admitted>(&message);
   if (admitted != nullptr) from.viewing = admitted->viewing;
@@ -95,7 +116,9 @@ void Device::on_message(Time now, LinkId link, Encoding, std::string_view text) 
     if (unsaved->reason == wire::UnsavedReason::kSuperseded) ++times_superseded_;
   }
   if (admitted == nullptr || link != link_) return;
-  if (viewing_ == 0) saver.begin_at(admitted->frame);
+  if (viewing_ == 0 && admitted->frame != 0) saver.replace(admitted->frame);
+  if (viewing_ == 0) ledger_.on_press(admitted->viewing, pressed_at_);
+  saver.on_stamp(now, admitted->clock);
   viewing_ = context_.device.id = admitted->viewing;
   link_ready_ = true;
   saver.on_link_changed(now);
@@ -109,7 +132,8 @@ Time Device::poll(Time now) {
   if (!connected()) return kNever;
   player::Saver& saver = saver_.value();
   if (saver.send_due() > now) return saver.send_due();
-  const wire::Save save = saver.take(now);
+  wire::Save save = saver.take(now);
+  save.client = browser_;
   note_playing();
   ledger_.on_sent(viewing_, save);
   send(save);

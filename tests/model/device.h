@@ -9,29 +9,27 @@
 
 namespace convoy::testing {
 
-inline const PositionKey kModelKey{"ana", 7};
-
 // The production saver, on connections that ask for no frames. Those that it has left may stay
 // open, and it still hears their answers.
 class Device : public LinkHandler, public Actor, private PlayerHost, private ViewerEvents {
  public:
-  Device(Host& host, Ledger& ledger, std::uint32_t seed);
+  Device(World& world, Ledger& ledger, std::uint32_t browser, std::uint32_t seed);
 
   // A new viewing. A reloaded page has forgotten the last.
   void start(const Address& edge, bool reloaded, bool continues);
   void reconnect(const Address& edge, bool close_old);
+  // It hears no more on this connection, though what it has sent still arrives.
+  void lose_link();
   void press();
   void pause();
+  void show(Frame first, Frame end);
   void save(Frame position);
-  // As if it had been given for another student, by a lost store, or before the record expired.
-  void hold_foreign_ticket(std::uint64_t epoch);
 
   Host& host() { return host_; }
   bool admitted() const { return viewing_ != 0; }
   bool connected() const { return admitted() && link_ready_; }
   Frame saved_first() const { return acknowledged_.position; }
   bool playing() const { return playing_; }
-  const player::Saver& saver() const { return saver_.value(); }
   std::uint64_t times_superseded() const { return times_superseded_; }
 
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view text) override;
@@ -50,8 +48,10 @@ class Device : public LinkHandler, public Actor, private PlayerHost, private Vie
   void send(const wire::PlayerMessage& message);
   void note_playing();
 
+  World& world_;
   Host& host_;
   Ledger& ledger_;
+  std::uint32_t browser_;
   player::Context context_;
   std::optional<player::Saver> saver_;
   std::map<LinkId, Link> links_;
@@ -61,6 +61,7 @@ class Device : public LinkHandler, public Actor, private PlayerHost, private Vie
   std::uint64_t viewing_ = 0;
   wire::Saved acknowledged_;
   bool playing_ = false;
+  Time pressed_at_;
   std::uint64_t times_superseded_ = 0;
 };
 

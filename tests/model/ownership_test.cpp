@@ -1,20 +1,20 @@
 // One student's devices race over production edges, store clients and replicas, while links hold
-// messages back, processes freeze and restart, disks are lost and the shard grows.
+// messages back, processes freeze and restart, disks are lost, the shard grows, clocks step, and an
+// operator erases and restores. SPDLOG_LEVEL=debug shows each write and answer.
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
 #include <deque>
 
-#include "base/core/synthetic_library.h"
 #include "model/device.h"
-#include "roles/edge/bench.h"
+#include "model/office.h"
+#include "model/site.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/operator.h"
-#include "roles/store/store_client.h"
-
 #include "support/store/simulated_node.h"
 
 namespace convoy::testing {
@@ -24,100 +24,26 @@ constexpr int kSteps = 60;
 const std::vector<Address> kReplicas{"r0", "r1", "r2", "r3", "r4"};
 const std::vector<Address> kFirstThree{"r0", "r1", "r2"};
 
-// Each breaks the store's side of the rules, as an edge sees it.
-enum class Bug : std::uint8_t { kNone, kHideReservations, kForgetKeptPlaces, kPushOutAnother };
-
 struct Conditions {
-  bool foreign_tickets = false;
-  bool grows = false;  // From three replicas to five, during the race.
+  bool store_fails = true;  // Otherwise the replicas are in step, and the order is judged too.
+  bool grows = false;       // From three replicas to five, during the race.
+  bool operated = false;    // With erasures, backups and restores.
+  bool clocks_step = false;
   Bug bug = Bug::kNone;
   int devices = 0;  // 0 draws a number.
 };
 
-// An edge process, whose answers from the store the ledger sees.
-class Site : private PositionStore {
- public:
-  Site(Host& host, Ledger& ledger, Duration clock_error, Bug bug)
-      : host(host), ledger_(ledger), clock_error_(clock_error), bug_(bug) {}
-
-  void restart(std::uint32_t seed) {
-    host.kill();
-    edge_.reset();
-    client_.emplace(host, kReplicas);
-    edge_.emplace(host, static_cast<PositionStore&>(*this), directory_, library_, EdgeSettings{},
-                  seed);
-    host.listen_for_viewers(*edge_);
-    host.add_actor(*edge_);
-    host.add_actor(*client_);
-  }
-
-  using PositionStore::read;
-
-  Host& host;
-
- private:
-  void hurry() override { client_.value().hurry(); }
-  void submit(Time now, Request request, Callback done) override {
-    if (request.note_of != 0) {
-      const auto resume = [this, answer = last_answer_, done](Time then, const Result& result) {
-        last_answer_ = answer;
-        done(then, result);
-      };
-      return client_.value().submit(now, request, resume);
-    }
-    if (!request.written) return client_.value().submit(now, request, judged(std::move(done)));
-    store::Written& written = *request.written;
-    if (auto* record = std::get_if<PositionRecord>(&written)) {
-      if (bug_ == Bug::kPushOutAnother) push_out_another(record->places);
-      ledger_.on_write(last_answer_, record->places);
-    }
-    const bool update = std::holds_alternative<PlaceUpdate>(written);
-    client_.value().submit(now, request,
-                           judged([=, this, done = std::move(done)](Time then, Result result) {
-                             if (result.record) plant_bug(*result.record, update);
-                             done(then, result);
-                           }));
-  }
-  WallTime clock(Time now, const PositionKey&) const override {
-    return (480'000h + clock_error_ + now.time_since_epoch()) / 1us;
-  }
-
-  Callback judged(Callback done) {
-    return [this, floor = ledger_.floor(), done = std::move(done)](Time now, const Result& result) {
-      const PositionRecord record = result.record.value_or(PositionRecord());
-      if (result.quorum) ledger_.on_answer(floor, record);
-      last_answer_ = record.places;
-      done(now, result);
-    };
-  }
-  void plant_bug(PositionRecord& answer, bool to_update) const {
-    if (bug_ == Bug::kHideReservations && to_update) answer.reserved = answer.revision;
-    if (bug_ == Bug::kForgetKeptPlaces && answer.places.size() > 2) answer.places.pop_back();
-  }
-  // The list stays full, but the place that should have gone takes the last one's room.
-  void push_out_another(Places& places) const {
-    if (places.size() < kMostPlaces || std::ranges::count(last_answer_, places.back()) == 0) return;
-    for (const Place& old : last_answer_) {
-      if (std::ranges::count(places, old.viewing, &Place::viewing) != 0) continue;
-      places.back() = old;
-      return;
-    }
-  }
-
-  Ledger& ledger_;
-  Duration clock_error_;
-  Bug bug_;
-  Places last_answer_;  // A list is written from the callback of the answer that it is made from.
-  SyntheticLibrary library_;
-  FakeDirectory directory_;
-  std::optional<store::StoreClient> client_;
-  std::optional<Edge> edge_;
-};
-
 struct Totals {
-  std::uint64_t acknowledgements = 0;
-  std::uint64_t takeovers = 0;
+  std::uint64_t first = 0;
   std::uint64_t kept = 0;
+  std::uint64_t takeovers = 0;
+  std::uint64_t refused = 0;
+  std::uint64_t erasures = 0;
+  std::uint64_t restores = 0;
+  // These count races.
+  std::uint64_t capped = 0;
+  std::uint64_t pushed_out = 0;
+  std::uint64_t misordered = 0;
   std::uint64_t growths = 0;  // That ended while the devices still raced.
   std::vector<std::string> problems;
 };
@@ -126,22 +52,26 @@ class Race {
  public:
   Race(std::uint32_t seed, Conditions conditions)
       : seed_(seed),
-        foreign_tickets_(conditions.foreign_tickets),
+        conditions_(conditions),
         growing_(conditions.grows),
         world_(seed),
         random_(seed) {
     for (const Address& address : kReplicas) {
       replicas_.emplace_back(world_, address, std::vector(1, growing_ ? kFirstThree : kReplicas));
+      replicas_.back().clock_runs = true;
+      replicas_.back().clock = kTimeAtWorldZero / 1us;
     }
     for (const char* name : {"e0", "e1", "e2"}) {
-      const auto clock_error = any_of<Duration>({0s, 0s, 1h, -1h});
-      sites_.emplace_back(world_.host(name), ledger_, clock_error, conditions.bug)
-          .restart(random_());
+      sites_.emplace_back(world_, name, kReplicas, ledger_, conditions.bug).restart(random_());
+      sites_.back().clock_error = any_of<Duration>({0s, 0s, 1h, -1h});
     }
     const int devices = conditions.devices;
     for (int count = devices != 0 ? devices : any_of({1, 2, 2, 2, 3, 3}); count > 0; --count) {
-      devices_.emplace_back(world_.host(fmt::format("d{}", count)), ledger_, random_());
+      devices_.emplace_back(world_, ledger_, count, random_());
     }
+    if (conditions.operated) office_.emplace(world_, kFirstThree, ledger_, random_());
+    if (conditions.store_fails) ledger_.allow_lag();
+    if (conditions.clocks_step) ledger_.allow_wrong_clocks();
   }
 
   void run(Totals& totals) {
@@ -149,29 +79,33 @@ class Race {
     // Hurried runs find races, and slow ones let deadlines pass.
     const Duration pace = any_of<Duration>({3ms, 10ms, 40ms, 300ms});
     const std::uint64_t steps_to_a_fault = any_of({4, 8, 1000});
+    crowded_ = chance(3);
+    const int steps = crowded_ ? 2 * kSteps : kSteps;
     const int first_growing_step = growing_ ? any_of({0, kSteps / 8, kSteps / 3}) : kSteps;
-    for (int step = 0; step < kSteps; ++step) {
+    for (int step = 0; step < steps; ++step) {
       if (step >= first_growing_step && growing_ && grow()) ++totals.growths;
       chance(steps_to_a_fault) ? strike(pace) : act(pick(devices_));
-      if (foreign_tickets_ && chance(10)) pick(devices_).hold_foreign_ticket(1000 * (step + 1));
+      if (office_ && office_->idle() && chance(15)) operate(*office_);
+      if (conditions_.clocks_step && chance(10)) step_clocks();
       world_.run_for(random_between(random_, 0s, pace));
     }
-    if (devices_.size() == 1 && !reloaded_ && devices_[0].times_superseded() > 0) {
+    if (devices_.size() == 1 && !reloaded_ && !office_ && devices_[0].times_superseded() > 0) {
       ledger_.complain("a student's only device was superseded");
     }
     let_one_device_play_on();
     for (const std::string& problem : ledger_.problems()) {
       totals.problems.push_back(fmt::format("seed {}: {}", seed_, problem));
-      break;
+      if (conditions_.bug == Bug::kNone) break;
     }
-    totals.acknowledgements += ledger_.acknowledgements();
-    totals.takeovers += ledger_.takeovers();
-    totals.kept += ledger_.kept();
+    add_counts(totals);
   }
 
   // With no fault, two devices start `apart` on a lecture that a third has saved.
   void expect_both_to_be_saved(Duration distance, Duration apart, bool same_edge) {
     run_until([&] { return all_serve(); });
+    // A save is written twice if its date may be from before its edge met the replicas.
+    for (Site& site : sites_) read(site);
+    world_.run_for(1s);
     const auto play = [&](Device& device, const Address& edge) {
       device.host().set_distance(distance);
       device.start(edge, /*reloaded=*/false, /*continues=*/false);
@@ -188,6 +122,7 @@ class Race {
     run_until([&] { return is_saved(devices_[1]) && is_saved(devices_[2]); });
     EXPECT_LT((world_.now() - began) / 1ms, (14 * distance + 300ms) / 1ms);
     EXPECT_EQ(ledger_.problems(), std::vector<std::string>());
+    EXPECT_EQ(ledger_.counts().writes, ledger_.counts().sent);
   }
 
  private:
@@ -205,6 +140,19 @@ class Race {
     const auto members = std::ssize(growing_ ? kFirstThree : kReplicas);
     return std::ranges::all_of(replicas_.begin(), replicas_.begin() + members,
                                &SimulatedStoreNode::ready);
+  }
+
+  void add_counts(Totals& totals) const {
+    const Ledger::Counts& counts = ledger_.counts();
+    totals.first += counts.first;
+    totals.kept += counts.kept;
+    totals.takeovers += counts.takeovers;
+    totals.refused += counts.refused;
+    totals.erasures += office_ ? office_->erasures : 0;
+    totals.restores += office_ ? office_->restores : 0;
+    totals.capped += counts.capped ? 1 : 0;
+    totals.pushed_out += counts.pushed_out ? 1 : 0;
+    totals.misordered += counts.misordered ? 1 : 0;
   }
 
   // Runs the command until it succeeds, and says whether it has.
@@ -229,14 +177,44 @@ class Race {
 
   void act(Device& device) {
     if (!device.admitted() && !chance(3)) return;
-    if (!device.admitted() || chance(12)) {
-      const bool reloaded = chance(3) && (devices_.size() > 1 || chance(10));
+    if (!device.admitted() || chance(crowded_ ? 3 : 12)) {
+      const bool reloaded = crowded_ || (chance(3) && (devices_.size() > 1 || chance(10)));
       reloaded_ = reloaded_ || reloaded;
       return device.start(any_edge(), reloaded, chance(2));
     }
     if (chance(device.connected() ? 6 : 2)) return device.reconnect(any_edge(), chance(2));
     if (chance(3)) device.playing() && chance(2) ? device.pause() : device.press();
+    if (chance(2)) {
+      const Frame first = 1000 * random_below(random_, 80);
+      device.show(first, first + any_of<Frame>({50, 50, 400, 750}));
+    }
     device.save(++last_position_);
+    // Then it saves the same frame again, perhaps after another has continued from it.
+    if (!device.playing() && chance(2)) device.lose_link();
+  }
+
+  void operate(Office& office) {
+    switch (random_below(random_, 5)) {
+      case 0:
+        return office.erase();
+      case 1:
+        return office.back_up();
+      case 2:
+      case 3:
+        return office.restore_own_backup();
+      default:
+        return office.restore_lost_store();
+    }
+  }
+
+  // A node goes by the median of three, so it takes several replicas to mislead it.
+  void step_clocks() {
+    const auto error = any_of<Duration>({0s, 0s, 2s, -2s, 1h, -1h, 48h, -48h});
+    pick(sites_).clock_error = error;
+    if (office_ && chance(2)) office_->clock_error = error;
+    for (SimulatedStoreNode& replica : replicas_) {
+      if (chance(2)) replica.clock = (kTimeAtWorldZero + error) / 1us;
+    }
   }
 
   void hold_back(const Address& from, const Address& to, Time until) {
@@ -251,26 +229,26 @@ class Race {
     const Address& device = pick(devices_).host().address();
     const Time until = world_.now() + random_between(random_, 0s, pace * any_of({3, 10, 30}));
     healed_ = std::max(healed_, until);
-    switch (random_below(random_, 10)) {
+    switch (random_below(random_, conditions_.store_fails ? 10 : 4)) {
       case 0:
         return site.restart(random_());
       case 1:
         site.host.freeze();
         return world_.at(until, [&site] { site.host.wake(); });
       case 2:
-        return hold_back(edge, replica.host().address(), until);
+        return hold_back(device, edge, until);
       case 3:
+        return hold_back(edge, device, until);
+      case 4:
+        return hold_back(edge, replica.host().address(), until);
+      case 5:
         // Its writes are half written.
         for (SimulatedStoreNode& other : replicas_) {
           if (&other != &replica) hold_back(edge, other.host().address(), until);
         }
         return;
-      case 4:
-        return hold_back(replica.host().address(), edge, until);
-      case 5:
-        return hold_back(device, edge, until);
       case 6:
-        return hold_back(edge, device, until);
+        return hold_back(replica.host().address(), edge, until);
       case 7:
         replica.disk().latency = any_of<Duration>({2ms, 20ms, 200ms});
         return;
@@ -293,10 +271,14 @@ class Race {
     world_.run_for(std::max(healed_ - world_.now(), Duration{}));
     if (!run_until([&] { return grow(); })) return ledger_.complain("the shard never grew");
     if (!run_until([&] { return all_serve(); })) return ledger_.complain("a replica is stuck");
+    if (office_ && !run_until([&] { return office_->idle(); }))
+      return ledger_.complain("a command is stuck");
     Device& lone = pick(devices_);
     for (Device& device : devices_) {
       if (device.admitted()) device.pause();
     }
+    // By wrong clocks, a claim that is still on its way may seem the later one.
+    if (conditions_.clocks_step) world_.run_for(10s);
     if (lone.admitted()) {
       lone.press();
       lone.reconnect(any_edge(), chance(2));
@@ -308,21 +290,20 @@ class Race {
       return ledger_.complain("the only device that plays was never acknowledged");
     }
     world_.run_for(50ms);
-    expect_to_read(last_position_);
+    if (read(pick(sites_)) != last_position_) ledger_.complain("the last save was not read back");
   }
 
-  void expect_to_read(Frame position) {
-    Site& site = pick(sites_);
+  std::optional<Frame> read(Site& site) {
     std::optional<PositionStore::Result> answer;
     site.host.post({}, [&](Time now) {
       site.read(now, kModelKey, now + 10s, [&](Time, const auto& result) { answer = result; });
     });
     run_until([&] { return answer.has_value(); });
-    if (answer.value().place() != position) ledger_.complain("the last save was not read back");
+    return answer.value().place();
   }
 
   std::uint32_t seed_;
-  bool foreign_tickets_;
+  Conditions conditions_;
   bool growing_;  // The shard has yet to get its last two replicas.
   World world_;
   Random random_;
@@ -331,9 +312,11 @@ class Race {
   std::vector<SimulatedStoreNode*> lost_;  // The last to lose their disks.
   std::deque<Site> sites_;
   std::deque<Device> devices_;
+  std::optional<Office> office_;
   std::unique_ptr<Operator<store::change_layout>> growth_;
   Frame last_position_ = 0;
   Time healed_;
+  bool crowded_ = false;  // With enough viewings to reach the cap.
   bool reloaded_ = false;
 };
 
@@ -342,43 +325,87 @@ std::uint32_t setting(const char* name, std::uint32_t otherwise) {
   return value == nullptr ? otherwise : std::stoul(value);
 }
 
-void run_races(Conditions conditions) {
-  spdlog::set_level(spdlog::level::off);
-  const std::uint32_t first = setting("CONVOY_MODEL_FIRST_SEED", 0);
-  const std::uint32_t seeds = setting("CONVOY_MODEL_SEEDS", conditions.grows ? 400 : 1000);
+#ifdef CONVOY_SANITIZE
+constexpr std::uint32_t kSeeds = 60;
+#else
+constexpr std::uint32_t kSeeds = 300;
+#endif
+
+class Ownership : public ::testing::Test {
+ protected:
+  Ownership() {
+    spdlog::set_level(spdlog::level::off);
+    spdlog::cfg::load_env_levels();
+  }
+
+  void run_races(Conditions conditions) {
+    const std::uint32_t first = setting("CONVOY_MODEL_FIRST_SEED", 0);
+    for (std::uint32_t seed = first; seed < first + seeds; ++seed)
+      Race(seed, conditions).run(totals);
+    fmt::print(
+        "{} races: {} failed. {} saves were first, {} kept and {} refused. {} takeovers, {} "
+        "erasures, {} restores. "
+        "Races with a place pushed out: {}, a row capped: {}, growth: {}, a wrong order: {}\n",
+        seeds, totals.problems.size(), totals.first, totals.kept, totals.refused, totals.takeovers,
+        totals.erasures, totals.restores, totals.pushed_out, totals.capped, totals.growths,
+        totals.misordered);
+    EXPECT_THAT(totals.problems, ::testing::IsEmpty())
+        << "replay with CONVOY_MODEL_FIRST_SEED, CONVOY_MODEL_SEEDS=1 and SPDLOG_LEVEL=debug";
+    // A rule that always gave way would lose nothing either.
+    EXPECT_GE(totals.takeovers, seeds / 2);
+    EXPECT_GE(totals.kept, seeds / 2);
+    EXPECT_GE(totals.capped, seeds / 50);
+  }
+
+  std::uint32_t seeds = setting("CONVOY_MODEL_SEEDS", kSeeds);
   Totals totals;
-  for (std::uint32_t seed = first; seed < first + seeds; ++seed) Race(seed, conditions).run(totals);
-  fmt::print("{} seeds: {} failed, {} saves were first and {} kept, {} takeovers, {} growths\n",
-             seeds, totals.problems.size(), totals.acknowledgements, totals.kept, totals.takeovers,
-             totals.growths);
-  EXPECT_THAT(totals.problems, ::testing::IsEmpty());
-  // A rule that always gave way would lose nothing either.
-  EXPECT_GE(totals.takeovers, seeds / 2);
-  EXPECT_GE(totals.kept, seeds / 2);
-  EXPECT_GE(totals.growths, conditions.grows ? seeds / 4 : 0);
+};
+
+TEST_F(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) {
+  run_races({.store_fails = false});
 }
 
-TEST(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) { run_races({}); }
+TEST_F(Ownership, NoOutageLosesAPlace) {
+  run_races({});
+  EXPECT_LE(totals.misordered, seeds / 50);
+}
 
-TEST(Ownership, OwesNothingToTheTicketsOfAnotherRecord) { run_races({.foreign_tickets = true}); }
+TEST_F(Ownership, HoldsWhileThreeReplicasGrowToFive) {
+  run_races({.grows = true});
+  EXPECT_GE(totals.growths, seeds / 4);
+}
 
-TEST(Ownership, HoldsWhileThreeReplicasGrowToFive) { run_races({.grows = true}); }
+TEST_F(Ownership, ErasuresHoldAndRestoresLoseNoPlace) {
+  run_races({.operated = true});
+  EXPECT_GE(totals.erasures, seeds / 4);
+  EXPECT_GE(totals.refused, seeds / 4);
+  EXPECT_GE(totals.restores, seeds / 4);
+}
 
-TEST(Ownership, PlantedBugsLoseAPlace) {
-  spdlog::set_level(spdlog::level::off);
-  for (const Bug bug : {Bug::kHideReservations, Bug::kForgetKeptPlaces, Bug::kPushOutAnother}) {
-    Totals totals;
-    for (std::uint32_t seed = 0; seed < 2000 && totals.problems.empty(); ++seed) {
-      Race(seed, {.bug = bug, .devices = 3}).run(totals);
-      // The bug's lesser symptoms do not end the search.
-      std::erase_if(totals.problems, [](auto& text) { return text.find("is lost") == text.npos; });
-    }
-    ASSERT_THAT(totals.problems, ::testing::ElementsAre(::testing::HasSubstr("is lost")));
-    fmt::print("caught by {}\n", totals.problems[0]);
+TEST_F(Ownership, NoStepOfAClockLosesAPlace) { run_races({.operated = true, .clocks_step = true}); }
+
+TEST_F(Ownership, EachPlantedBugIsCaught) {
+  const std::pair<Bug, const char*> symptoms[] = {{Bug::kReplaceTheFirstPlace, "is lost"},
+                                                  {Bug::kCountNoPlay, "is taken for a glance"},
+                                                  {Bug::kForgetTheSource, "is taken for a glance"},
+                                                  {Bug::kLeadByArrival, "is first, though"},
+                                                  {Bug::kReviveOnARetry, "is back"},
+                                                  {Bug::kKeepNoRuns, "the play from"},
+                                                  {Bug::kIgnoreErasures, "after an erasure"}};
+  for (const auto& [bug, symptom] : symptoms) {
+    const auto has_symptom = ::testing::Contains(::testing::HasSubstr(symptom));
+    const Conditions conditions{
+        .store_fails = false, .operated = bug == Bug::kIgnoreErasures, .bug = bug, .devices = 3};
+    Totals found;
+    std::uint32_t seed = 0;
+    for (; seed < 2000 && !::testing::Value(found.problems, has_symptom); ++seed)
+      Race(seed, conditions).run(found);
+    EXPECT_THAT(found.problems, has_symptom);
+    fmt::print("'{}' after {} races\n", symptom, seed);
   }
 }
 
-TEST(Ownership, TwoDevicesThatStartTogetherAreBothSavedInAFewRoundTrips) {
+TEST_F(Ownership, TwoDevicesThatStartTogetherAreBothSavedInAFewRoundTrips) {
   for (std::uint32_t seed = 0; seed < 400; ++seed) {
     SCOPED_TRACE(seed);
     const Duration distance = seed / 100 * 25ms;

@@ -6,7 +6,8 @@ namespace convoy::testing {
 namespace {
 
 auto version_of(const PositionRecord& record) {
-  return std::pair(record.revision, record.places.empty() ? 0 : record.places[0].sequence);
+  const Place* first = record.first();
+  return std::pair(first == nullptr ? 0 : first->rank, first == nullptr ? 0 : first->sequence);
 }
 
 }  // namespace

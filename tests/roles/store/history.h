@@ -21,7 +21,7 @@ class History {
   std::size_t unfinished() const { return unfinished_; }
 
  private:
-  using Version = std::pair<Revision, std::uint64_t>;  // With the first place's sequence.
+  using Version = std::pair<std::uint64_t, std::uint64_t>;  // The first row's rank and sequence.
 
   struct Register {
     std::map<Version, std::optional<Frame>> submitted;

@@ -147,8 +147,10 @@ class Storm {
     const std::size_t number = chance(4) ? 0 : below(kKeys);
     if (chance(2)) return read(number);
     const std::uint64_t epoch = 1 + ++writes_ / 50 - (chance(10) ? 1 : 0);
-    const PositionRecord written{.places = {{epoch, writes_, static_cast<Frame>(below(90'000))}},
-                                 .revision = {.counter = epoch}};
+    const PositionRecord written{.rows = {{.viewing = epoch + 1,
+                                           .sequence = writes_,
+                                           .frame = static_cast<Frame>(below(90'000)),
+                                           .rank = epoch}}};
     Client& client = some_client();
     client.host.post({}, [=, this, &client](Time now) {
       client.store.write(now, key(number), written,
@@ -473,7 +475,7 @@ class Storm {
   std::map<std::uint64_t, std::string> meanings_;
   std::uint64_t writes_ = 0;
   History history_;
-  Students students_{random(), workload_ == Workload::kPlacesWithHiddenReservations,
+  Students students_{random(), workload_ == Workload::kPlacesWithEarlyAnswers,
                      steps_clocks() ? 2 * kMostPlaces : kMostPlaces};
   StormResult result_;
 };

@@ -7,11 +7,11 @@
 namespace convoy::testing {
 
 enum class Workload : std::uint8_t {
-  kRecords,                       // Whole records, which must be linearizable.
-  kPlaces,                        // Viewings that save as an edge does, and must keep their places.
-  kPlacesWithHiddenReservations,  // A planted bug.
-  kPlacesUnderClockSteps,         // With a retention period, and more viewings than places.
-  kRecordsUnderRareFaults,        // Also logs that are cut, disks that hang, and orderly stops.
+  kRecords,                 // Whole records, which must be linearizable.
+  kPlaces,                  // Viewings that save as an edge does, and must keep their places.
+  kPlacesWithEarlyAnswers,  // A planted bug.
+  kPlacesUnderClockSteps,   // With a retention period, and more viewings than places.
+  kRecordsUnderRareFaults,  // Also logs that are cut, disks that hang, and orderly stops.
 };
 
 struct StormResult {

@@ -11,15 +11,18 @@ namespace {
 constexpr std::size_t kWatching = 3;
 constexpr std::size_t kSavesPerStudent = 16;
 
-// The first place stays, however old it is. The others must not be known to be older.
-bool may_push_out(const Places& places, const std::map<std::uint64_t, std::uint64_t>& earlier) {
+}  // namespace
+
+// The first place stays, however old it is. The others must not be known to be older. A replica
+// that gets a save late dates it after those that it has, and the save then counts as that late.
+bool Students::may_push_out(const PositionKey& key, const Places& places,
+                            const Sequences& earlier) {
   const auto is_older = [&](const Place& place) {
-    return earlier.contains(place.viewing) && place.sequence <= earlier.at(place.viewing);
+    return earlier.contains(place.viewing) && place.sequence <= earlier.at(place.viewing) &&
+           place.time == students_[key][place.viewing].first_dated.at(place.sequence);
   };
   return places.size() == kMostPlaces && std::ranges::count_if(places, is_older) <= 1;
 }
-
-}  // namespace
 
 // No two saves of a student name one frame, so none continues from another's place.
 Frame Students::frame_of(std::uint64_t viewing, std::uint64_t sequence) const {
@@ -48,9 +51,9 @@ void Students::connect(const PositionKey& key, std::uint64_t id) {
   Viewing& viewing = students_[key][id];
   viewing.edge = &some_edge();
   viewing.writer = std::make_shared<PositionWriter>(
-      viewing.edge->host.now(), *viewing.edge, random_, key, id,
+      viewing.edge->host.now(), *viewing.edge, key, id,
       [=, this](Time, const wire::EdgeMessage& answer) { hear(key, id, answer); });
-  if (viewing.sent == 0) viewing.writer->on_admitted({.frame = 0}, std::nullopt);
+  if (viewing.sent == 0) viewing.writer->on_admitted({.frame = 0}, std::nullopt, {});
 }
 
 void Students::save(const PositionKey& key, std::uint64_t id, bool claim) {
@@ -58,7 +61,7 @@ void Students::save(const PositionKey& key, std::uint64_t id, bool claim) {
   wire::Save save;
   save.sequence = ++viewing.sent;
   save.position = frame_of(id, save.sequence);
-  save.epoch = viewing.epoch;
+  save.stamp = viewing.stamp;
   save.claim = claim;
   if (crowded()) {
     save.client = static_cast<std::uint32_t>(id);
@@ -79,7 +82,7 @@ void Students::hear(const PositionKey& key, std::uint64_t id, const wire::EdgeMe
     acknowledge(unsaved->sequence);
   }
   if (const auto* ticket = std::get_if<wire::Ticket>(&answer); ticket && chance(2)) {
-    students_[key][id].epoch = ticket->epoch;
+    students_[key][id].stamp = ticket->stamp;
     save(key, id, /*claim=*/true);
   }
 }
@@ -96,18 +99,22 @@ PositionStore::Callback Students::judged(const PositionKey& key, PositionStore::
   return [this, key, floor = acknowledged_[key], done = std::move(done)](
              Time now, const PositionStore::Result& result) {
     --unfinished_;
-    if (result.quorum) judge(key, floor, result.record.value_or(PositionRecord()).places);
+    if (result.quorum) judge(key, floor, result.record.value_or(PositionRecord()));
     done(now, result);
   };
 }
 
-void Students::judge(const PositionKey& key, const Sequences& floor, const Places& places) {
+void Students::judge(const PositionKey& key, const Sequences& floor, const PositionRecord& record) {
   ++answered_;
-  for (const Place& place : places) {
+  const Places places = record.shown();
+  for (const Place& place : record.rows) {
+    students_[key][place.viewing].first_dated.try_emplace(place.sequence, place.time);
+    // It has expired. That counts below, if it was acknowledged.
+    if (place.frame == kNoPosition) continue;
     if (place.sequence > students_[key][place.viewing].sent ||
         place.frame != frame_of(place.viewing, place.sequence) ||
-        std::ranges::count(places, place.viewing, &Place::viewing) != 1) {
-      violations_.push_back(fmt::format("{}: a place that nobody saved", key.student));
+        std::ranges::count(record.rows, place.viewing, &Place::viewing) != 1) {
+      violations_.push_back(fmt::format("{}: nobody saved frame {}", key.student, place.frame));
     }
   }
   for (const auto& [id, sequence] : floor) {
@@ -115,7 +122,7 @@ void Students::judge(const PositionKey& key, const Sequences& floor, const Place
     const std::uint64_t held = place == places.end() ? 0 : place->sequence;
     if (held >= sequence) continue;
     if (crowded() && held == 0 &&
-        may_push_out(places, students_[key][id].acknowledged_before[sequence]))
+        may_push_out(key, places, students_[key][id].acknowledged_before[sequence]))
       continue;
     violations_.push_back(
         fmt::format("{}: viewing {} has sequence {} after {}", key.student, id, held, sequence));
@@ -123,13 +130,13 @@ void Students::judge(const PositionKey& key, const Sequences& floor, const Place
 }
 
 void Students::Edge::submit(Time now, Request request, Callback done) {
-  if (request.note_of != 0) return store_.submit(now, std::move(request), std::move(done));
-  const bool hide = students_.hide_reservations_ && request.written &&
-                    std::holds_alternative<PlaceUpdate>(*request.written);
+  const auto* update = request.written ? std::get_if<PlaceUpdate>(&*request.written) : nullptr;
+  std::optional<PositionRecord> made_up;
+  if (students_.answer_early_ && update != nullptr) made_up = accepted(std::nullopt, *update);
   store_.submit(
       now, request,
-      students_.judged(request.key, [hide, done = std::move(done)](Time then, Result result) {
-        if (hide && result.record) result.record->reserved = result.record->revision;
+      students_.judged(request.key, [made_up, done = std::move(done)](Time then, Result result) {
+        if (made_up && !result.quorum) result = {.quorum = true, .record = made_up};
         done(then, result);
       }));
 }

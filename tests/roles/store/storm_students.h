@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/core/random.h"
 #include "roles/edge/position_writer.h"
 #include "support/world/world.h"
 
@@ -13,12 +14,12 @@ namespace convoy::testing {
 
 // Students who save through the production PositionWriter, each in a few viewings. Every answer of
 // the store must show each save that had been acknowledged when its call began, or a later one of
-// that viewing. With more viewings than places, it may instead be full of later saves.
+// that viewing. With more viewings than places, the offers may instead be full of later saves.
 class Students {
  public:
-  // `hide_reservations` plants a bug: an update is acknowledged though the next list is being made.
-  Students(Random& random, bool hide_reservations, std::size_t viewings)
-      : random_(random), hide_reservations_(hide_reservations), viewings_(viewings) {}
+  // `answer_early` plants a bug: a save is acknowledged though no quorum has answered.
+  Students(Random& random, bool answer_early, std::size_t viewings)
+      : random_(random), answer_early_(answer_early), viewings_(viewings) {}
 
   void add_edge(Host& host, PositionStore& store) { edges_.emplace_back(*this, host, store); }
   // Somebody saves, or a record is read.
@@ -53,8 +54,9 @@ class Students {
   using Sequences = std::map<std::uint64_t, std::uint64_t>;  // By viewing.
   struct Viewing {
     std::map<std::uint64_t, Sequences> acknowledged_before;  // Each of its saves was sent.
+    std::map<std::uint64_t, WallTime> first_dated;           // By the first answer that showed it.
     std::uint64_t sent = 0;
-    std::uint64_t epoch = 0;
+    std::uint64_t stamp = 0;
     Edge* edge = nullptr;
     std::shared_ptr<PositionWriter> writer;
   };
@@ -63,15 +65,16 @@ class Students {
   Edge& some_edge() { return edges_[random_below(random_, edges_.size())]; }
   bool crowded() const { return viewings_ > kMostPlaces; }
   Frame frame_of(std::uint64_t viewing, std::uint64_t sequence) const;
+  bool may_push_out(const PositionKey& key, const Places& places, const Sequences& earlier);
   void connect(const PositionKey& key, std::uint64_t id);
   void save(const PositionKey& key, std::uint64_t id, bool claim);
   void hear(const PositionKey& key, std::uint64_t id, const wire::EdgeMessage& answer);
   void read(const PositionKey& key);
   PositionStore::Callback judged(const PositionKey& key, PositionStore::Callback done);
-  void judge(const PositionKey& key, const Sequences& floor, const Places& places);
+  void judge(const PositionKey& key, const Sequences& floor, const PositionRecord& record);
 
   Random& random_;
-  bool hide_reservations_;
+  bool answer_early_;
   std::size_t viewings_;
   std::deque<Edge> edges_;
   std::map<PositionKey, std::map<std::uint64_t, Viewing>> students_;

@@ -125,7 +125,7 @@ const Catch kCatches[] = {
     {"CopyTwoOfFive", Bug::kCopyTwoOfFive, 987},
     {"CopyEmptyPeers", Bug::kCopyEmptyPeers, 216},
     {"TrustNewcomers", Bug::kTrustNewcomers, 2402},
-    {"PlacesHideReservations", Bug::kNone, 3, Workload::kPlacesWithHiddenReservations},
+    {"PlacesAnswerEarly", Bug::kNone, 3, Workload::kPlacesWithEarlyAnswers},
     {"PlacesWriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 7, Workload::kPlaces},
     {"PlacesCopyTwoOfFive", Bug::kCopyTwoOfFive, 393, Workload::kPlaces},
     {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 6191, Workload::kPlaces},

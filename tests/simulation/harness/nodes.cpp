@@ -54,6 +54,7 @@ StreamProcess::StreamProcess(Setting& setting, Host& host, const MemberConfig& c
 
 EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& config)
     : store(host, store_seeds(setting)),
+      edge_store(store, setting.shape.gathers_saves, config.clock_offset),
       member(host, config,
              {.load = [this](Time now) { return edge.report(store.shards_reached(now)); },
               .streams = [this](Time now) { return edge.sample_streams(now); },
@@ -61,8 +62,8 @@ EdgeProcess::EdgeProcess(Setting& setting, Host& host, const MemberConfig& confi
               .cut_off_at = [this] { return edge.cut_off_at(); },
               .shards_reached = [this](Time now) { return store.shards_reached(now); }}),
       relay(host, member.witness()),
-      edge(host, setting.shape.gathers_saves ? static_cast<PositionStore&>(store) : prompt_store,
-           member, setting.library, edge_settings(setting, host), setting.world.random()()) {
+      edge(host, edge_store, member, setting.library, edge_settings(setting, host),
+           setting.world.random()()) {
   store.use_relays([this] { return member.relays(); });
   host.listen_for_nodes(relay);
   host.add_actor(relay);
@@ -77,6 +78,17 @@ DirectorProcess::DirectorProcess(Setting& setting, Host& host, const MemberConfi
   etcd.set_reachable(!setting.cut_from_etcd.contains(host.address()));
   host.listen_for_nodes(director);
   host.add_actor(director);
+}
+
+StoreNode::StoreNode(Setting& setting, const Address& name)
+    : Node(setting, NodeRole::kStore, name), replica_(setting.world, name, setting.shards) {
+  replica_.clock_runs = true;
+  replica_.clock = kWallClockAtWorldZero / 1us;
+}
+
+void StoreNode::start() {
+  replica_.clock = (kWallClockAtWorldZero + clock_error) / 1us;
+  replica_.start();
 }
 
 }  // namespace convoy::testing

@@ -43,16 +43,28 @@ struct Shape {
   bool unlike_edge_names = false;  // So that no list of owners can shorten a route.
 };
 
-class PromptStore final : public PositionStore {
+// The store with its clocks, as an edge has it.
+class EdgeStore final : public PositionStore {
  public:
-  explicit PromptStore(PositionStore& store) : store_(store) {}
+  EdgeStore(store::StoreClient& client, bool gathers, Duration clock_offset)
+      : client_(client), gathers_(gathers), clock_offset_(clock_offset) {}
+
   void submit(Time now, Request request, Callback done) override {
-    request.urgency = std::max(request.urgency, Urgency::kPrompt);
-    store_.submit(now, std::move(request), std::move(done));
+    if (!gathers_) request.urgency = std::max(request.urgency, Urgency::kPrompt);
+    client_.submit(now, std::move(request), std::move(done));
+  }
+  void hurry() override { client_.hurry(); }
+  WallTime clock(Time now, const PositionKey& key) const override {
+    return client_.agreed_epoch(now, key, (now.time_since_epoch() + clock_offset_) / 1us);
+  }
+  WallTime least_clock(Time now, const PositionKey& key) const override {
+    return client_.agreed_epoch(now, key, 0);
   }
 
  private:
-  PositionStore& store_;
+  store::StoreClient& client_;
+  bool gathers_;
+  Duration clock_offset_;
 };
 
 // Synthetic frames that need a lead-in, as real video does.
@@ -164,7 +176,7 @@ struct EdgeProcess {
   std::uint64_t load() const { return edge.viewers(); }
 
   store::StoreClient store;
-  PromptStore prompt_store{store};
+  EdgeStore edge_store;
   Member member;
   store::Relay relay;
   Edge edge;
@@ -197,11 +209,10 @@ using DirectorNode = ProcessNode<DirectorProcess>;
 
 class StoreNode : public Node {
  public:
-  StoreNode(Setting& setting, const Address& name)
-      : Node(setting, NodeRole::kStore, name), replica_(setting.world, name, setting.shards) {}
+  StoreNode(Setting& setting, const Address& name);
 
   bool running() const override { return replica_.running(); }
-  void start() override { replica_.start(); }
+  void start() override;
   void stop() override { replica_.stop(); }
   bool ready() const { return replica_.ready(); }
   SimulatedDisk& disk() { return replica_.disk(); }

@@ -39,7 +39,7 @@ void SimulatedStoreNode::start() {
              return store::RetentionSettings::Clocks{world_.now() + days_passed * 24h, today * 24h};
            }},
       .scrub_period = 30s,
-      .clock = [this] { return clock; },
+      .clock = [this] { return clock + (clock_runs ? world_.now().time_since_epoch() / 1us : 0); },
       .zone = zone};
   replica_ = std::make_unique<store::Replica>(host_, disk_, std::move(settings),
                                               random_below(world_.random(), ~0ULL));

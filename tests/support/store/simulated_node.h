@@ -35,6 +35,7 @@ class SimulatedStoreNode {
   Host& host() { return host_; }
   SimulatedDisk& disk() { return disk_; }
 
+  bool clock_runs = false;  // The world's time is then added to `clock`.
   Day today = 0;
   int days_passed = 0;      // Really, beside the world's time.
   std::uint64_t clock = 0;  // As an epoch. It stands still.
