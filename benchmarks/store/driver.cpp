@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "protocol/positions/clock_epoch.h"
+
 namespace convoy::store_load {
 namespace {
 
@@ -100,8 +102,10 @@ void Driver::issue(Time now, Time due, std::uint64_t index, bool write) {
   };
   using enum PositionStore::Urgency;
   const auto urgency = plan_.mode == Mode::kWrite ? kRoutine : kPrompt;
-  if (write)
-    return client_.submit(now, {ledger_.key(index), Ledger::record(index, floor), urgency}, done);
+  if (write) {
+    const PlaceUpdate save = Ledger::save(index, floor, store::epoch_now());
+    return client_.submit(now, {ledger_.key(index), save, urgency}, done);
+  }
   client_.read(now, ledger_.key(index), now + 300ms, done);
 }
 
@@ -110,7 +114,7 @@ void Driver::judge(std::uint64_t index, std::uint32_t floor,
   Ledger::Line& line = ledger_[index];
   const Places places = record ? record->shown() : Places();
   const std::uint32_t sequence = places.empty() ? 0 : places[0].sequence;
-  const Place written = Ledger::record(index, sequence).rows[0];
+  const Place written = Ledger::save(index, sequence, 0).place;
   if (sequence < floor) {
     ++tally_.lost;
   } else if (!places.empty() && (sequence > line.sent || places[0].viewing != written.viewing ||

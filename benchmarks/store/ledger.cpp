@@ -32,10 +32,18 @@ PositionKey Ledger::key(std::uint64_t index) const {
           static_cast<LectureId>(scramble(index, 0) % 2400 * 5 + index % 5)};
 }
 
-PositionRecord Ledger::record(std::uint64_t index, std::uint32_t sequence) {
-  return {.rows = {{.viewing = scramble(index, 0) >> 11,
+PlaceUpdate Ledger::save(std::uint64_t index, std::uint32_t sequence, WallTime time) {
+  constexpr Frame kFrames = 90'000;
+  constexpr Frame kFramesPerSave = 125;
+  const auto from =
+      static_cast<Frame>((scramble(index, 1) % kFrames + sequence * kFramesPerSave) % kFrames);
+  return {.place = {.viewing = scramble(index, 0) >> 11,
                     .sequence = sequence,
-                    .frame = static_cast<Frame>(scramble(index, sequence) % 90'000)}}};
+                    .frame = from + kFramesPerSave,
+                    .time = time,
+                    .generation = time},
+          .runs = PlayedRuns{{from, from + kFramesPerSave}},
+          .cut = {1, {0, kFrames}}};
 }
 
 }  // namespace convoy::store_load

@@ -24,7 +24,8 @@ class Ledger {
   Line& operator[](std::uint64_t index) { return lines()[index + 1]; }
   // Each ledger has students of its own, with five lectures each.
   PositionKey key(std::uint64_t index) const;
-  static PositionRecord record(std::uint64_t index, std::uint32_t sequence);
+  // As an edge writes it, for a viewing that plays on.
+  static PlaceUpdate save(std::uint64_t index, std::uint32_t sequence, WallTime time);
 
  private:
   // The first holds the ledger's random name.

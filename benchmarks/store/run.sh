@@ -4,7 +4,7 @@
 #
 #   benchmarks/store/run.sh writes|catch-up|damage|operations|disaster|full-disk
 #
-# Needs the targets convoy and store_load, and about 250 bytes of disk under $TMPDIR a position.
+# Needs the targets convoy and store_load, and about 500 bytes of disk under $TMPDIR a position.
 set -euo pipefail
 # shellcheck source=benchmarks/store/cluster.sh
 source "$(dirname "$0")/cluster.sh"

@@ -1,6 +1,6 @@
 # An outdated ledger brought an erased student back
 
-**State:** fixed where etcd outlives the store
+**State:** fixed, unless the operator confirms an outdated copy
 **Cost:** `erase`, `sign-out`, `backup` and `restore` each need etcd, and fail after 10 s without it. All but `restore` do their work first
 
 Shown by an independent tester (a model). The ledger is copied with a backup, a student is erased, and the store and the ledger are lost. The copies brought her back.
@@ -15,6 +15,8 @@ A single note would not do: the first nightly backup of the new, empty store wou
 **Without etcd.** At first every command only warned if etcd did not answer, as a reviewer (a model) pointed out. So `erase` exited 0 with nothing noted, `backup` passed a ledger that it had not checked, and `restore` took any copy.
 Each now fails, and `--without-ledger` lets a store return before etcd does. `StoreCommands.WithoutEtcdNoCommandVouchesForTheLedger` fails without that.
 
-**What is left** has no fix: if etcd's data is lost too, nothing remains that knew of the erasure. `KnownBug.AnOutdatedLedgerRevivesAStudentIfNothingElseIsLeft` shows it.
-To refuse every restore that etcd has no note of would refuse each backup of 0.5.0, and each recovery of a single machine, while the operator would know no more than the command.
-Edges could hold the marks, as they hold sign-outs, but in the usual loss of all three, that of one machine, they are gone too.
+**With no note.** If etcd's data is lost too, as with a whole machine, nothing remains that knew of the erasure. At first `restore` only printed a hint then.
+It now refuses, shows the date of the ledger's last line, and goes on only with `--without-ledger`. So does one whose config names no etcd.
+`StoreCommands.WithNoNoteOfTheLedgerARestoreShowsItsDateAndAwaitsTheOperatorsWord` covers that.
+
+**What is left** is a limit: an operator who confirms an outdated copy brings the student back. `KnownBug.AnOutdatedLedgerRevivesAStudentIfNothingElseIsLeft` shows it.

@@ -1,6 +1,6 @@
 # The upgrade from 0.4.0 stops saving
 
-**State:** open
+**State:** a limit
 **Cost:** none
 
 `tests/audit/upgrade.py` found it. Under 300 viewers, saving stopped for 8 s, which counted about 700 violations of promise 4. No acknowledged position was lost.
@@ -9,5 +9,7 @@
 
 **No fix was tried.** 0.4.0 cannot be changed. Replicas would have to speak its protocol too, and form quorums with its replicas, which cannot hold a list. That is a second store, kept only for old programs.
 The upgrade from 0.5.0 goes one node at a time. In one run to 4375f4a8, under 300 of 0.5.0's players, it broke no promise, and the slowest save took 0.82 s.
+
+The upgrade from 0.6.0 [pauses saving too](../stored-rows.md#the-gate), for the same reason. It is a step in the changelog.
 
 **Test.** None in CI, as the audit needs a build of 0.4.0.

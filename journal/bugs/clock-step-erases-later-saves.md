@@ -12,5 +12,6 @@ In the same store, an erasure that is dated in the future deletes nothing, and `
 
 **Tests.** `Restoring.AnErasureUnderAFastClockCoversNoSaveInALaterStore`, `Restoring.AnErasureThatIsDatedInTheFutureDeletesNoSaveAndIsNamed` and `Restoring.CountsTheErasedPlacesThatItDeletes`.
 
-**What is left.** If one store loses the erasure with a shard's disks, she saves before true time reaches the erasure's date, and `restore` runs after that date, her save is deleted.
-Its record has the same bytes as one from before the erasure on old disks.
+**Where only clocks could decide.** If one store lost the erasure with a shard's disks, she saved before true time reached the erasure's date, and `restore` ran after that date, her save was still deleted.
+Its record has the same bytes as one from before the erasure on old disks. Now a live save is deleted only if the backup holds it and the ledger's order puts the erasure after that backup.
+Otherwise `restore` keeps it, names her and fails, until the operator erases her or passes `--trust-clocks`. `Restoring.AsksBeforeTheClocksAloneDeleteASave` covers that.

@@ -12,4 +12,8 @@ Writing the store's own, higher time to the ledger was rejected: it does nothing
 
 **Tests.** `Restoring.AnErasureCoversEveryEarlierBackupThoughTheClockWasSetBack`.
 
-**What is left.** A backup of 0.5.0, or one that was made where the ledger was not at hand, is still judged by the times.
+**Where only clocks could decide.** A backup of 0.5.0, or one that was made where the ledger was not at hand, was still judged by the times.
+Now a place that only its time would spare is left out, and `restore` names the student and fails, unless it is given `--trust-clocks`. `Restoring.AsksBeforeTheClocksAloneBringBackAnErasedStudent` covers that.
+
+Seeded races then found that a record which knew of an erasure dated in the future passed for knowing of every later one. The ledger's order now counts whatever the record knows, and an erasure in the present store is never taken to be known to another's record.
+`Restoring.AnErasureInANewStoreHoldsThoughTheLostOnesLiesInTheFuture` covers that.

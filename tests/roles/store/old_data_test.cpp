@@ -222,10 +222,22 @@ TEST_P(OldData, AFolderTakesNoPositionAndKeepsItsFormatUntilThatIsRaised) {
     EXPECT_TRUE(open_database(data, database).ok() && database->Get({}, kFormatKey, &format).ok());
     return format;
   };
+  const auto count_obsolete = [&] {
+    disk.reset();
+    std::unique_ptr<rocksdb::DB> database;
+    EXPECT_TRUE(open_database(data, database).ok());
+    const std::unique_ptr<rocksdb::Iterator> cursor(database->NewIterator({}));
+    int count = 0;
+    for (cursor->SeekToFirst(); cursor->Valid() && is_key(cursor->key().ToStringView());
+         cursor->Next())
+      count += lecture_of(cursor->key().ToStringView()) == kNoLecture ? 1 : 0;
+    return count;
+  };
   const auto before = open(data);
   ASSERT_TRUE(save(before.state));
   EXPECT_FALSE(merge(entry(1000, encode_value(record(1)))));
   EXPECT_EQ(stored_format(), std::string("convoy-positions-") + kSamples.at(GetParam())[0]);
+  EXPECT_TRUE(GetParam() < 4 || count_obsolete() > 0) << "it has notes";
   ASSERT_TRUE(open(data).awaits_format);
   {
     const NoRoom no_room;
@@ -236,6 +248,7 @@ TEST_P(OldData, AFolderTakesNoPositionAndKeepsItsFormatUntilThatIsRaised) {
   for (Slot slot = 0; slot < kSlots; ++slot) disk->sweep(slot, [](Time, bool) {});
   ASSERT_TRUE(save(before.state));
   EXPECT_EQ(stored_format(), "convoy-positions-4");
+  EXPECT_EQ(count_obsolete(), 0);
   const auto after = open(data);
   EXPECT_FALSE(after.awaits_format);
   ASSERT_EQ(after.entries.size(), before.entries.size());
