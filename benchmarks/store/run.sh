@@ -4,7 +4,7 @@
 #
 #   benchmarks/store/run.sh writes|catch-up|damage|operations|disaster|full-disk
 #
-# Needs the targets convoy and store_load, and about 250 bytes of disk under $TMPDIR a position.
+# Needs the targets convoy and store_load, and about 500 bytes of disk under $TMPDIR a position.
 set -euo pipefail
 # shellcheck source=benchmarks/store/cluster.sh
 source "$(dirname "$0")/cluster.sh"
@@ -115,7 +115,7 @@ operations() {
   under_load 60 timed add-shard "$convoy" positions add-shard "$(address 3)" "$(address 4)" "$(address 5)"
   kill_node 0
   under_load 30 timed replace "$convoy" positions replace "$(address 0)" "$(address 6)"
-  under_load 60 timed restore "$convoy" positions restore "$folder/backup"
+  under_load 60 timed restore "$convoy" positions restore "$folder/backup" --without-ledger
   kill_node 1
 }
 
@@ -139,7 +139,7 @@ disaster() {
   for node in 0 1 2 3 4; do start_node $node; done
   "$convoy" positions found >/dev/null
   await_whole
-  timed restore "$convoy" positions restore "$folder/backup"
+  timed restore "$convoy" positions restore "$folder/backup" --without-ledger
 }
 
 fill_disk_and_free_it() {

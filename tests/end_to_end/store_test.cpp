@@ -46,7 +46,7 @@ class StoreCommands : public ClusterTest {
     std::string backup = folder_.path() / "positions.backup";
     std::string entries;
     store::append_entry(entries, store::encode_key({"17", 7}),
-                        store::encode_value(PositionRecord{{{5, 1, 1111}}, {1, 1}}));
+                        store::encode_value(PositionRecord{{{5, 1, 1111}}}));
     store::BackupFileWriter file(backup);
     file.append(entries);
     file.finish();
@@ -301,6 +301,26 @@ TEST_F(StoreCommands, NotesUnderAnEarlierSecretVouchForNoLedger) {
   EXPECT_EQ(restore().exit_code, 0) << "the store has a note again";
 }
 
+TEST_F(StoreCommands, WithNoNoteOfTheLedgerARestoreShowsItsDateAndAwaitsTheOperatorsWord) {
+  const std::string backup = folder_.path() / "backup";
+  operate({"positions", "backup", backup});
+  for (const std::string& name : cluster_.probe().names("store")) destroy(name);
+  cluster_.start_all();
+  const auto forgotten = net::fetch_blocking(
+      {.method = "POST",
+       .url = "http://" + cluster_.config().cluster.etcd[0] + "/v3/kv/deleterange",
+       .body = R"({"key": "L2NvbnZveS92MS9sZWRnZXIv", "range_end": "L2NvbnZveS92MS9sZWRnZXIw"})",
+       .timeout = 60s});  // All of /convoy/v1/ledger/, in base 64.
+  ASSERT_THAT(forgotten.response.value().body, ::testing::HasSubstr("deleted"));
+
+  const auto refused = convoy({"positions", "--config", cluster_.config_file(), "restore", backup});
+  EXPECT_EQ(refused.exit_code, 2);
+  EXPECT_THAT(refused.errors, ::testing::ContainsRegex("has no note .* is dated 20[0-9-]+ at"));
+  EXPECT_THAT(operate({"positions", "get", "student1", "7"}), ::testing::HasSubstr("no saved"));
+  operate({"positions", "restore", backup, "--without-ledger"});
+  EXPECT_EQ(resume(positions_), positions_);
+}
+
 TEST_F(StoreCommands, WithoutEtcdNoCommandVouchesForTheLedger) {
   const std::string backup = folder_.path() / "backup";
   operate({"positions", "backup", backup});
@@ -442,7 +462,7 @@ TEST_F(StoreCommands, AnErasureBeforeAnyEdgeHasStartedStaysWithItsOwnPlatform) {
 }
 
 TEST_F(StoreCommands, ARestoreKeepsWhatWasSavedSinceTheDisaster) {
-  // Each viewing raises the ticket, so the backup's are above those of the new store.
+  // Each viewing raises the rank, so the backup's may be above those of the new store.
   for (int viewing = 0; viewing < 3; ++viewing) save({{"ana", 1000}, {"ben", 1000}});
   const std::string backup = folder_.path() / "positions.backup";
   operate({"positions", "backup", backup});

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <iostream>
-#include <random>
 
 #include "adapters/auth/sign_in.h"
 #include "adapters/backups/backup_file.h"
@@ -18,6 +17,7 @@
 #include "app/commands/tell_edges.h"
 #include "roles/store/backup.h"
 #include "roles/store/first_issuer.h"
+#include "roles/store/format_gate.h"
 #include "roles/store/restore.h"
 #include "roles/store/sign_in_records.h"
 #include "roles/store/student_data.h"
@@ -93,6 +93,7 @@ Session::Command show_position(Session& session, PositionKey key) {
 struct LedgerOptions {
   std::filesystem::path path;
   bool lost = false;
+  bool trust_clocks = false;
   std::string trouble;  // Why a backup could not use it.
 };
 
@@ -210,8 +211,10 @@ std::optional<FirstIssuer> issuer_of_unmarked_backup(const Config& config,
 std::string restore(Console& console, const Config& config, const std::string& path,
                     const std::string& issuer, const LedgerOptions& options) {
   BackupSummary summary;
+  summary.in_ledger = open_ledger(options.path).erasures_under({});
   BackupFileReader file(path, [&](std::string_view entries) { summary.add(entries); });
-  Ledger ledger = open_ledger(options.path);
+  Ledger ledger =
+      open_ledger(options.path);  // A backup at the pipe's other end may have written it.
   if (!options.lost && summary.store && ledger.covers(*summary.store, summary.ledger_since))
     require_current_ledger(config, ledger, *summary.store);
   if (!summary.first_issuer) {
@@ -222,9 +225,9 @@ std::string restore(Console& console, const Config& config, const std::string& p
   summary.preferred_issuer = id_of_issuer(config.platform.stored_issuer());
   console.session().note_progress(EventLoop::now());
   const std::optional<std::uint64_t> source = summary.store;
-  std::string message = console.run(restore(
-      console.session(), ledger, std::move(summary), [&] { return file.next(); },
-      std::random_device()(), options.lost));
+  std::string message =
+      console.run(restore(console.session(), ledger, std::move(summary),
+                          [&] { return file.next(); }, {options.lost, options.trust_clocks}));
   refuse_links_after_restore(config, source);
   return message;
 }
@@ -236,6 +239,7 @@ Command::Action define(CLI::App& app) {
     std::string file;
     std::optional<std::size_t> keep;
     LedgerOptions ledger;
+    bool ignore_silent = false;
   };
   auto options = std::make_shared<Options>();
   const auto student = CLI::Validator(
@@ -279,6 +283,13 @@ Command::Action define(CLI::App& app) {
   erase->add_flag("--new-ledger", options->ledger.lost, "Begin another, as the store's is lost");
   put_back->add_flag("--without-ledger", options->ledger.lost,
                      "Go on although students who were erased after the backup may come back");
+  put_back->add_flag("--trust-clocks", options->ledger.trust_clocks,
+                     "Let times say whether a student saved before or after their erasure");
+  auto* raise = app.add_subcommand(
+      "raise-format",
+      "Let the store serve again once every replica has been upgraded. It is final");
+  raise->add_flag("--ignore-silent", options->ignore_silent,
+                  "Go on although a replica is down. It follows when it returns");
 
   return [=, read_config = add_config_option(app)] {
     const Config config = read_config();
@@ -295,6 +306,7 @@ Command::Action define(CLI::App& app) {
         : *erase    ? erase_data(console, config, options->issuer, student, options->ledger)
         : *backup   ? back_up(config, options->file, options->keep, options->ledger)
         : *put_back ? restore(console, config, options->file, options->issuer, options->ledger)
+        : *raise    ? console.run(raise_format(console.session(), options->ignore_silent))
                     : reshape(console);
     if (!message.empty()) std::cout << message << '\n';
     if (options->ledger.trouble.empty()) return 0;

@@ -187,6 +187,11 @@ void LocalCluster::await(const std::vector<std::string>& names,
           if (const auto why = probe_.obstacle(other)) spdlog::warn("{}: {}", other, *why);
         }
       }
+      // All these nodes are one program. The command fails until each replica answers.
+      if (probe_.awaits_format(name)) {
+        Process({program_, "positions", "--config", config_file(), "raise-format"}, log_of(name))
+            .wait();
+      }
       std::this_thread::sleep_for(25ms);
     }
   }

@@ -23,6 +23,8 @@ class NodeProbe {
   bool awaits_operator(const std::string& name) const;
   // What a node that answers, and is not ready, gives as the reason.
   std::optional<std::string> obstacle(const std::string& name) const;
+  // It is a replica whose disk an earlier release wrote.
+  bool awaits_format(const std::string& name) const;
   // Absent if the node does not answer. Its `load` is viewers, streams or requests by role, and for
   // directors and etcd 1 for the leader.
   std::optional<nlohmann::json> stats(const std::string& name) const;
