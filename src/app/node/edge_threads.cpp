@@ -1,7 +1,6 @@
 #include "app/node/edge_threads.h"
 
 #include <algorithm>
-#include <cmath>
 #include <thread>
 
 #include "base/core/cores.h"
@@ -24,10 +23,7 @@ std::size_t share_of_cores(const Config& config, const NodeConfig& own, Cores co
 
 }  // namespace
 
-Cores find_cores() {
-  const double allowed = std::min<double>(usable_cores(), std::ceil(quota_of_cores()));
-  return {std::thread::hardware_concurrency(), static_cast<std::size_t>(allowed)};
-}
+Cores find_cores() { return {std::thread::hardware_concurrency(), usable_cores()}; }
 
 net::LoopOptions with_edge_threads(net::LoopOptions options, const Config& config,
                                    const NodeConfig& edge, Cores cores) {

@@ -1,25 +1,15 @@
 #pragma once
 
-#include <sched.h>
-
 #include <cstddef>
-#include <fstream>
-#include <limits>
+#include <filesystem>
 
 namespace convoy {
 
-// The processors that this process may run on.
-inline std::size_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
+// The processor time that this process's control groups allow it, in cores. Infinite if none has a
+// quota. `root` is where the kernel's files are found.
+double quota_of_cores(const std::filesystem::path& root = "/");
 
-// The processor time that its control group allows it, in cores. Infinite if there is no quota.
-inline double quota_of_cores() {
-  double quota = 0;
-  double period = 0;
-  const bool limited = std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period && period > 0;
-  return limited ? quota / period : std::numeric_limits<double>::infinity();
-}
+// The processors that this process may run on, or as many as its quota can keep busy.
+std::size_t usable_cores(const std::filesystem::path& root = "/");
 
 }  // namespace convoy
