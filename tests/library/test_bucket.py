@@ -3,6 +3,7 @@
 import calendar
 import concurrent.futures
 import copy
+import hashlib
 import itertools
 import json
 import re
@@ -16,6 +17,7 @@ import tempfile
 import time
 import unittest
 import urllib.error
+import urllib.parse
 import zlib
 from pathlib import Path
 
@@ -258,6 +260,113 @@ class BucketTest(unittest.TestCase):
         result = self.cluster.run("lectures", "replace", 100000, file, via=self.meddler(cut_short), check=False)
         self.assertIn("has not kept", result.stderr)
         self.assertEqual(self.store.keys("lectures/"), before)
+
+    def test_bytes_that_change_on_the_way_are_sent_again(self):
+        cluster, file = self.cluster, self.recording("a", 1)
+        old = large_folder(self.folder / "old")
+
+        def flipping(checked):
+            def fault(request):
+                if request.command != "PUT" or not re.search("frames|descriptions/", request.line):
+                    return None
+                name = request.line.split("&uploadId")[0]
+                if sum(line.startswith(name) for line in request.server.seen) == 1:
+                    request.body = request.body[:-2] + bytes([request.body[-2] ^ 4]) + request.body[-1:]
+                if checked or "uploadId" in request.line:
+                    return None
+                # As a store that checks no digest.
+                (self.folder / "body").write_bytes(request.body)
+                self.store.request("PUT", request.path[1:], "-T", self.folder / "body").check_returncode()
+                return 200, b"", f'"{hashlib.md5(request.body).hexdigest()}"'
+
+            return self.meddler(fault)
+
+        cluster.run("lectures", "copy", old, via=flipping(checked=True))
+        self.store.request("GET", "lectures/lectures/100000/frames", "-o", self.folder / "stored")
+        self.assertTrue((self.folder / "stored").read_bytes() == (old / "lectures/100000/frames").read_bytes())
+        for checked in True, False:
+            cluster.run("lectures", "replace", 100000, file, via=flipping(checked))
+            cluster.run("lectures", "export", 100000, self.folder / f"{checked}.mp4")
+
+    def test_every_write_has_a_digest_and_a_refusal_is_explained(self):
+        refusal = 400, b"<Error><Code>InvalidRequest</Code><Message>It is locked</Message></Error>"
+        locked = self.meddler(lambda request: refusal if request.command == "PUT" and not request.headers["Content-MD5"] else None)
+        self.cluster.run("lectures", "copy", large_folder(self.folder / "old"), via=locked)
+        result = self.cluster.run("lectures", via=self.meddler(lambda request: refusal), check=False)
+        self.assertIn("400 InvalidRequest (It is locked)", result.stderr)
+
+    def test_a_command_outlasts_the_rewriting_of_its_key(self):
+        key = self.cluster.folder / "bucket.key"
+        whole = key.read_text()
+
+        def fault(request):
+            """Each state of the file lasts until the next request."""
+            states = {"index": "", "frames": whole[:-4]}
+            written = [text for name, text in states.items() if re.match(f"PUT .*{name}$", request.line)]
+            key.write_text(written[0] if written and request.server.seen.count(request.line) == 1 else whole)
+
+        self.cluster.run("ingest", self.recording("a", 1), via=self.meddler(fault))
+        self.assertEqual(self.ids(), [100000])
+
+    def test_a_temporary_key_is_renewed_when_it_has_expired(self):
+        key = self.cluster.folder / "bucket.key"
+        key.write_text("id secret old/token=\n")
+
+        def fault(request):
+            self.assertIn(";x-amz-security-token,", request.headers["Authorization"])
+            if request.headers["x-amz-security-token"] != "new/token=":
+                key.write_text("id secret new/token=\n")
+                return 400, b"<Error><Code>ExpiredToken</Code></Error>"
+            return (200, b"<ListBucketResult/>") if "list-type" in request.line else NO_SUCH_KEY
+
+        self.assertEqual(self.cluster.json("lectures", via=self.meddler(fault))["lectures"], [])
+
+    def in_pages(self, request, token):
+        """Answers a listing of descriptions with one key, and the token that `token(key)` gives."""
+        query = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(request.path).query))
+        if query.get("prefix") != "descriptions/":
+            return None
+        after = query.get("continuation-token", query.get("start-after", ""))
+        whole = self.store.request("GET", "lectures?list-type=2&prefix=descriptions%2F").stdout
+        left = [found for found in re.findall("(<Contents><Key>(.*?)</Key>.*?</Contents>)", whole) if found[1] > after]
+        more = f"<IsTruncated>true</IsTruncated><NextContinuationToken>{token(left[0][1])}</NextContinuationToken>"
+        return 200, f"<ListBucketResult>{left[0][0]}{more * (len(left) > 1)}</ListBucketResult>".encode()
+
+    def test_a_listing_ends_whatever_its_tokens_are(self):
+        self.cluster.run("lectures", "copy", FORMAT_2)
+        empty = self.meddler(lambda request: self.in_pages(request, lambda key: ""))
+        self.assertEqual(len(self.cluster.json("lectures", via=empty)["lectures"]), 2)
+        stuck = self.meddler(lambda request: self.in_pages(request, lambda key: "a"))
+        self.assertIn("no further page", self.cluster.run("lectures", via=stuck, check=False).stderr)
+
+    def test_a_command_waits_for_slow_answers(self):
+        self.cluster.run("lectures", "copy", FORMAT_1)
+        slow = self.meddler(lambda request: time.sleep(5) if re.match("GET (descriptions/|.*prefix=descriptions)", request.line) else None)
+        self.assertEqual(len(self.cluster.json("lectures", via=slow)["lectures"]), 1)
+
+    def test_a_nodes_listing_goes_on_from_the_page_that_failed_and_misses_no_change(self):
+        cluster, throttled = self.cluster, [True]
+        cluster.run("lectures", "copy", FORMAT_2)
+
+        def fault(request):
+            if throttled and "continuation-token" in request.line:
+                return 503, b"<Error><Code>SlowDown</Code></Error>"
+            return self.in_pages(request, lambda key: key)
+
+        way = self.meddler(fault)
+        cluster.config.write_text(cluster.config.read_text().replace(f":{self.distance.port}/", f":{way.port}/"))
+        with concurrent.futures.ThreadPoolExecutor(1) as starter:
+            started = starter.submit(cluster.start)
+            try:
+                wait_until("many failures", lambda: sum("continuation-token" in line for line in way.seen) >= 60)
+                cluster.run("lectures", "edit", 100000, "--title", "Edited meanwhile")
+                nodes = len(re.findall(r'(?m)^role = "(edge|stream|studio)"', cluster.config.read_text()))
+                first_pages = way.seen.count("GET ?list-type=2&prefix=descriptions%2F")
+            finally:
+                throttled.clear()
+            started.result()
+        self.assertLessEqual(first_pages, nodes)
+        self.assertIn("Edited meanwhile", self.titles_at_the_edge())
 
     def test_a_read_that_lags_behind_a_write_deletes_nothing(self):
         def lagging(answer):
@@ -799,9 +908,16 @@ class BucketTest(unittest.TestCase):
         cluster.run("lectures", "remove", 100000)
         self.store.empty()
         self.store.upload(backup)
-        wait_until("advice", lambda: "convoy lectures restored" in " ".join(cluster.json("status")["troubles"]), seconds=20)
-        # An edge that last looked while the bucket was being refilled cannot tell yet.
-        self.assertEqual(wait_until("the edge's word", lambda: (status := self.status_at_the_edge()) != 503 and status, seconds=20), 404)
+        edges = set(re.findall(r"nodes\.(edge-\d+)", cluster.config.read_text()))
+        self.assertTrue(edges)
+
+        def every_edge_advises():
+            self.assertNotEqual(self.status_at_the_edge(), 200)
+            advice = " ".join(line for line in cluster.json("status")["troubles"] if "convoy lectures restored" in line)
+            return all(edge in advice for edge in edges)
+
+        wait_until("advice", every_edge_advises, seconds=20)
+        self.assertEqual(self.status_at_the_edge(), 404)
         cluster.run("lectures", "restored")
         self.assertEqual(cluster.json("ingest", self.folder / "a.wav")["id"], 100002)
         self.assertEqual((self.status_at_the_edge(), self.status_at_the_edge(100001)), (200, 404))

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "adapters/media/frame_file.h"
 #include "adapters/media/in_parallel.h"
@@ -51,12 +52,16 @@ std::string copied_edit_key(const Lecture& lecture) {
 
 std::uint32_t random_number() { return std::random_device()(); }
 
-Storage::Stamps by_id(const s3::Client& client, const std::string& prefix) {
+Storage::Stamps by_id(const std::map<std::string, std::string>& tags, const std::string& prefix) {
   Storage::Stamps stamps;
-  for (const auto& [key, tag] : client.list(prefix)) {
+  for (const auto& [key, tag] : tags) {
     if (const auto id = parse_lecture_id(key.substr(prefix.size()))) stamps[*id] = tag;
   }
   return stamps;
+}
+
+Storage::Stamps by_id(const s3::Client& client, const std::string& prefix) {
+  return by_id(client.list(prefix), prefix);
 }
 
 std::runtime_error missing(const std::string& key) {
@@ -111,17 +116,31 @@ Bucket::Bucket(const s3::Settings& settings, std::filesystem::path local_folder,
 
 std::optional<s3::Object> Bucket::get(const s3::Client& client, const std::string& key) const {
   try {
-    return client.get(key);
+    return (&client == &writer_ && was_waited_for_in_vain(key) ? hasty_ : client).get(key);
   } catch (const s3::Unanswered&) {
-    const auto tags = hasty_.list(key);  // Throws if the whole store is away.
+    const auto tag = hasty_.listed_tag(key);  // Throws if the whole store is away.
     try {
       return hasty_.get(key);  // It may have just come back.
     } catch (const s3::Unanswered& error) {
-      if (!tags.contains(key)) throw;
+      if (!tag) throw;
+      const std::scoped_lock lock(damage_mutex_);
+      if (&client == &writer_) waited_for_in_vain_[key] = *tag;
       throw Damaged(fmt::format("the store lists {}, but cannot give it ({})", key, error.what()),
-                    tags.at(key));
+                    *tag);
     }
   }
+}
+
+bool Bucket::was_waited_for_in_vain(const std::string& key) const {
+  std::unique_lock lock(damage_mutex_);
+  const auto found = waited_for_in_vain_.find(key);
+  if (found == waited_for_in_vain_.end()) return false;
+  const std::string tag = found->second;
+  lock.unlock();
+  if (writer_.listed_tag(key) == tag) return true;
+  lock.lock();
+  waited_for_in_vain_.erase(key);
+  return false;
 }
 
 s3::Object Bucket::description(const s3::Client& client, LectureId id) const {
@@ -190,9 +209,31 @@ Storage::Changes Bucket::changed_between(const std::optional<std::string>& earli
 
 Storage::Stamps Bucket::stamps() const { return by_id(reader_, kDescriptions); }
 
+Storage::Stamps Bucket::stamps_in_steps(const std::string& mark) const {
+  const std::scoped_lock lock(listing_mutex_);
+  const Changes since = changed_between(listing_mark_, mark);
+  s3::Listing listing = std::exchange(unfinished_listing_, {});
+  const bool resumed = since.complete && !listing.next_page.empty();
+  if (!resumed) {
+    listing = {kDescriptions};
+    listing_mark_ = mark;
+  }
+  try {
+    reader_.list(listing);
+  } catch (const s3::Unanswered&) {
+    unfinished_listing_ = std::move(listing);
+    throw;
+  }
+  Stamps stamps = by_id(listing.tags, kDescriptions);
+  if (resumed) {
+    for (const LectureId id : since.made) stamps[id].clear();
+  }
+  return stamps;
+}
+
 Storage::Summary Bucket::summary() const {
   try {
-    const auto object = reader_.get(kSummaryKey);
+    const auto object = reader_.get_despite_throttling(kSummaryKey);
     return object ? unpack_summary(object->bytes) : Summary();
   } catch (const std::exception& error) {
     spdlog::warn("cannot read the summary of {}: {}", name(), error.what());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "adapters/media/change_log.h"
 #include "adapters/media/media_folder.h"
 #include "adapters/s3/client.h"
@@ -19,6 +21,7 @@ class Bucket : public Storage {
   Changes changed_between(const std::optional<std::string>& earlier,
                           const std::string& later) const override;
   Stamps stamps() const override;
+  Stamps stamps_in_steps(const std::string& mark) const override;
   Summary summary() const override;
   void summarise() const override;
   Removed removed() const override;
@@ -69,6 +72,8 @@ class Bucket : public Storage {
   bool claim_for_copy(const Lecture& lecture) const;
   // Throws Damaged if the store answers, but cannot give this object.
   std::optional<s3::Object> get(const s3::Client& client, const std::string& key) const;
+  // Whether a patient read has found it damaged, and it is still the same object.
+  bool was_waited_for_in_vain(const std::string& key) const;
   s3::Object description(const s3::Client& client, LectureId id) const;
   // The same, for an edit. Throws if it stays older than the cluster knows.
   s3::Object current_description(LectureId id, const Editions& known) const;
@@ -95,6 +100,11 @@ class Bucket : public Storage {
   const s3::Client& reader_;  // One of those two.
   mutable std::atomic<bool> log_failed_ = false;
   mutable std::atomic<bool> conditions_hold_ = false;
+  mutable std::mutex damage_mutex_;
+  mutable std::map<std::string, std::string> waited_for_in_vain_;  // Tags, by key.
+  mutable std::mutex listing_mutex_;
+  mutable s3::Listing unfinished_listing_;
+  mutable std::string listing_mark_;  // At which it began.
 };
 
 }  // namespace convoy::media

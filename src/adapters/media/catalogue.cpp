@@ -181,7 +181,7 @@ void CatalogueScanner::follow(const std::string& mark) {
     touched_ = true;
   }
   suspected_.insert(changes.under_way.begin(), changes.under_way.end());
-  list_if_due(changes.complete);
+  list_if_due(mark, changes.complete);
   mark_ = mark;
   suspect_those_behind();
   const std::set<LectureId> outdated = find_outdated(changes.mark_damaged ? kProbes : 0);
@@ -195,14 +195,14 @@ void CatalogueScanner::follow(const std::string& mark) {
   }
 }
 
-void CatalogueScanner::list_if_due(bool changes_known) {
+void CatalogueScanner::list_if_due(const std::string& mark, bool changes_known) {
   const bool remote = storage_.remote();
   const auto in_folder = [this] {
     return std::max(kScansPerListing, static_cast<int>(entries_.size() / kLecturesListedPerScan));
   };
   --scans_until_listing_;
   if (changes_known && scans_until_listing_ > 0 && listed_) return;
-  list();
+  list(mark);
   // The listing may lag, and a second change within one tick of a file system's clock leaves the
   // mark as it is.
   scans_until_listing_ = changes_known ? (remote ? kScansPerRemoteListing : in_folder())
@@ -233,9 +233,9 @@ void CatalogueScanner::suspect_those_behind() {
   }
 }
 
-void CatalogueScanner::list() {
+void CatalogueScanner::list(const std::string& mark) {
+  const Storage::Stamps stamps = storage_.stamps_in_steps(mark);
   const Storage::Summary summary = listed_ ? Storage::Summary() : storage_.summary();
-  const Storage::Stamps stamps = storage_.stamps();
   // The lectures may be on a disk of their own, which is not mounted.
   if (stamps.empty()) {
     std::set<LectureId> known;

@@ -80,8 +80,8 @@ class CatalogueScanner {
   LibraryId identity_by_descriptions(const std::string& mark);
   void begin_generation(EditionNumber generation);
   void follow(const std::string& mark);
-  void list_if_due(bool changes_known);
-  void list();
+  void list_if_due(const std::string& mark, bool changes_known);
+  void list(const std::string& mark);
   std::set<LectureId> find_outdated(std::size_t probes);
   bool all_removed(std::set<LectureId> ids) const;
   void suspect_those_behind();

@@ -110,6 +110,9 @@ class Storage {
   virtual Changes changed_between(const std::optional<std::string>& earlier,
                                   const std::string& later) const = 0;
   virtual Stamps stamps() const = 0;
+  // The same, for a caller that asks again after a failure, each time with the latest mark. It may
+  // go on from where it failed, and the stamps of lectures that have changed since are then empty.
+  virtual Stamps stamps_in_steps(const std::string& /*mark*/) const { return stamps(); }
   // The lectures' ids in rising order, where that is much cheaper than stamps().
   virtual std::vector<LectureId> list() const { return {}; }
   // The ids that were given out, where that shows lectures to be missing from an empty listing.

@@ -7,42 +7,36 @@
 
 #include <boost/algorithm/string.hpp>
 #include <boost/property_tree/xml_parser.hpp>
-#include <mutex>
+#include <random>
 #include <sstream>
 #include <thread>
 #include <vector>
 
 #include "adapters/s3/signature.h"
+#include "adapters/s3/transport.h"
 #include "base/core/file.h"
+#include "base/core/time.h"
 
 namespace convoy::s3 {
 namespace {
 
 using boost::property_tree::ptree;
-using Handle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
+using std::chrono::milliseconds;
 
-constexpr long kConnectSeconds = 2;
-constexpr long kSilentReadSeconds = 3;
+// How long a request may stall. A read is given up soon, as another connection may do better, and
+// each repeat gets twice as long, within the client's patience.
+constexpr milliseconds kReadStall = 3s;
+constexpr milliseconds kListingStall = 30s;
 // A store answers a write only when it is durable.
-constexpr long kSilentWriteSeconds = 60;
-constexpr long kSlowestBytesPerSecond = 1024;
+constexpr milliseconds kWriteStall = 60s;
+constexpr milliseconds kLongestThrottling = 10s;
+constexpr int kMostSendings = 3;  // Of bytes that the store takes, and keeps damaged.
+constexpr std::size_t kLongestExplanation = 200;
 constexpr std::chrono::milliseconds kFirstBackOff(50);
 // One request may carry 5 GB, and one upload 10,000 parts. A failure costs only its own part.
 constexpr std::uint64_t kPartBytes = 16 << 20;
-constexpr std::size_t kMaxResponseBytes = 16 << 20;
 // Stores allow 5 to 15 minutes.
 constexpr std::time_t kHarmlessSkewSeconds = 60;
-
-std::pair<std::string, std::string> read_key(const std::filesystem::path& file) {
-  std::pair<std::string, std::string> key;
-  std::string rest;
-  std::istringstream words(read_file(file));
-  if (!(words >> key.first >> key.second) || words >> rest) {
-    throw std::runtime_error(
-        fmt::format("{} must hold an access key's id and its secret", file.string()));
-  }
-  return key;
-}
 
 ptree parse_xml(const std::string& text) {
   ptree tree;
@@ -61,28 +55,13 @@ std::string escaped(const std::string& text) {
   return result.get();
 }
 
-std::size_t take_bytes(char* bytes, std::size_t /*one*/, std::size_t size, void* body) {
-  auto& text = *static_cast<std::string*>(body);
-  if (text.size() + size > kMaxResponseBytes) return 0;
-  text.append(bytes, size);
-  return size;
+// So that clients which were refused together do not come back together.
+milliseconds spread(milliseconds wait) {
+  return wait - milliseconds(std::random_device()() % (wait.count() / 4 + 1));
 }
 
-std::size_t give_bytes(char* bytes, std::size_t /*one*/, std::size_t size, void* body) {
-  auto& input = *static_cast<std::istream*>(body);
-  input.read(bytes, static_cast<std::streamsize>(size));
-  return input.bad() ? CURL_READFUNC_ABORT : input.gcount();
-}
-
-int seek_bytes(void* body, curl_off_t offset, int /*from_the_start*/) {
-  auto& input = *static_cast<std::istream*>(body);
-  input.clear();
-  return input.seekg(offset) ? CURL_SEEKFUNC_OK : CURL_SEEKFUNC_FAIL;
-}
-
-int count_attempt(void* attempts, char* /*peer*/, char* /*self*/, int /*its_port*/, int /*port*/) {
-  ++*static_cast<int*>(attempts);
-  return CURL_PREREQFUNC_OK;
+std::runtime_error not_kept(const std::string& key) {
+  return std::runtime_error(fmt::format("the store has not kept {} whole", key));
 }
 
 }  // namespace
@@ -91,34 +70,43 @@ struct Client::Request {
   const char* method = "GET";
   std::string target;  // A query is signed as it is, so its names must be in order.
   std::string header;
-  std::optional<std::string_view> body;
+  std::optional<Payload> body;
   const char* result = nullptr;  // The element of XML without which status 200 is no success.
   bool just_written = false;     // A store that lacks the object is lagging.
   bool polled = false;
+  bool outwaits_throttling = false;
+  milliseconds longest_stall = body ? kWriteStall : kReadStall;
 };
 
-struct Client::Response {
-  long status = 0;  // 0 if there was no answer.
-  Object object;
-  std::string silence;    // Why not.
-  std::time_t date = -1;  // By the store's clock, if it said.
-  bool repeated = false;  // An earlier attempt may have been carried out, or be yet.
+struct Client::Response : Transport::Answer {
+  bool key_changing = false;  // It was refused, perhaps for that.
 
   // 409 is for a write that raced with another. The answer that completes an upload begins before
   // its outcome is known, and so may be an error, or break off, under status 200.
   bool worth_repeating(const Request& request) const {
     return status == 0 || status == 408 || status == 409 || status == 429 ||
-           (status >= 500 && status != 501) ||
-           (status == 400 && error_code() == "RequestTimeout") ||
-           (status == 404 && request.just_written) ||
+           (status >= 500 && status != 501) || key_changing ||
+           (status == 400 && passing(error_code())) || (status == 404 && request.just_written) ||
            (status == 200 && request.result != nullptr &&
-            parse_xml(object.bytes).count(request.result) == 0);
+            parse_xml(body).count(request.result) == 0);
   }
+  // The request was slow or damaged on its way, or its temporary key is yet to be renewed.
+  static bool passing(const std::string& code) {
+    return code == "RequestTimeout" || code == "BadDigest" || code == "XAmzContentSHA256Mismatch" ||
+           code == "ExpiredToken";
+  }
+  bool throttled() const { return status == 429 || (status == 503 && error_code() == "SlowDown"); }
   std::string problem() const {
     if (status == 0) return "the store does not answer: " + silence;
-    return boost::trim_copy(fmt::format("the store answers {} {}", status, error_code()));
+    std::string text =
+        boost::trim_copy(fmt::format("the store answers {} {}", status, error_code()));
+    const std::string why = parse_xml(body).get("Error.Message", "").substr(0, kLongestExplanation);
+    if (!why.empty()) text += fmt::format(" ({})", why);
+    std::ranges::replace_if(
+        text, [](char letter) { return letter < ' ' || letter > '~'; }, ' ');
+    return text;
   }
-  std::string error_code() const { return parse_xml(object.bytes).get("Error.Code", ""); }
+  std::string error_code() const { return parse_xml(body).get("Error.Code", ""); }
   bool no_such_key() const { return status == 404 && error_code() == "NoSuchKey"; }
   Response& expect_success() {
     if (status / 100 == 2) return *this;
@@ -126,56 +114,52 @@ struct Client::Response {
   }
 };
 
-// Each keeps its connection open, which saves a cold start two round trips.
-class Client::Handles {
- public:
-  Handle take() {
-    const std::scoped_lock lock(mutex_);
-    if (idle_.empty()) return {curl_easy_init(), &curl_easy_cleanup};
-    Handle handle = std::move(idle_.back());
-    idle_.pop_back();
-    return handle;
-  }
-
-  void give_back(Handle handle) {
-    curl_easy_reset(handle.get());
-    const std::scoped_lock lock(mutex_);
-    idle_.push_back(std::move(handle));
-  }
-
- private:
-  std::mutex mutex_;
-  std::vector<Handle> idle_;
-};
-
 Client::Client(Settings settings, std::chrono::milliseconds patience)
-    : settings_(std::move(settings)), patience_(patience), handles_(std::make_unique<Handles>()) {
-  static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
-  if (started != CURLE_OK) throw std::runtime_error(curl_easy_strerror(started));
+    : settings_(std::move(settings)), patience_(patience) {
   std::string& url = settings_.bucket_url;
   boost::trim_right_if(url, boost::is_any_of("/"));
   if ((!url.starts_with("https://") && !url.starts_with("http://")) ||
       url.find_first_of("?#@ ") != std::string::npos || std::ranges::count(url, '/') > 3) {
     throw std::runtime_error("a bucket is a URL such as https://s3.example.edu/lectures");
   }
-  read_key(settings_.key_file);
+  transport_ = std::make_unique<Transport>(url);
+  key_file_ = std::make_unique<KeyFile>(settings_.key_file);
 }
 
 Client::~Client() = default;
 
-Client::Response Client::send(const Request& request) const {
+Client::Response Client::send(Request request) const {
   using Clock = std::chrono::steady_clock;
   const Clock::time_point begun = Clock::now();
   Response response = send_dated(request);
-  const Clock::time_point give_up = (request.polled ? begun : Clock::now()) + patience_;
+  const Clock::time_point since = request.polled ? begun : Clock::now();
   for (auto wait = kFirstBackOff; response.worth_repeating(request); wait *= 2) {
-    if (Clock::now() + wait > give_up) throw Unanswered(response.problem());
-    if (wait > std::chrono::seconds(1)) spdlog::warn("{}; trying again", response.problem());
-    std::this_thread::sleep_for(wait);
+    const bool outwaited = request.outwaits_throttling && response.throttled();
+    if (Clock::now() + wait > since + std::max(patience_, outwaited ? kLongestThrottling : 0ms)) {
+      throw Unanswered(response.problem());
+    }
+    if (wait > 1s) spdlog::warn("{}; trying again", response.problem());
+    std::this_thread::sleep_for(response.throttled() ? spread(wait) : wait);
+    if (response.stalled && 2 * request.longest_stall <= patience_) request.longest_stall *= 2;
     response = send_dated(request);
     response.repeated = true;
   }
   return response;
+}
+
+// A store that checks no digest keeps what arrives. That is replaced under its own tag, so that no
+// later write is undone.
+Client::Response Client::send_write(Request request) const {
+  for (int sent = 1;; ++sent) {
+    Response response = send(request);
+    const bool taken = response.status / 100 == 2;
+    if (!taken && sent > 1) throw Undecided(not_kept(request.target).what());
+    if (!taken || !request.body || request.body->has_tag(response.tag)) return response;
+    const std::optional<Object> kept = get_after_write(request.target);
+    if (!kept || kept->tag != response.tag || kept->bytes == request.body->bytes) return response;
+    if (sent == kMostSendings) throw Undecided(not_kept(request.target).what());
+    request.header = "If-Match: " + response.tag;
+  }
 }
 
 // A signature holds the time, which must be the store's.
@@ -195,59 +179,21 @@ Client::Response Client::send_dated(const Request& request) const {
 }
 
 Client::Response Client::send_once(const Request& request) const {
-  const auto [key_id, secret] = read_key(settings_.key_file);
-  Handle handle = handles_->take();
-  const auto set = [&](CURLoption option, auto value) {
-    if (curl_easy_setopt(handle.get(), option, value) != CURLE_OK) {
-      throw std::runtime_error("this libcurl lacks an option that S3 needs");
-    }
-  };
-  const std::string url = settings_.bucket_url + '/' + request.target;
-  auto lines = Signer{key_id, secret, settings_.region}.headers(request.method, url,
-                                                                std::time(nullptr) + skew_);
-  if (!request.header.empty()) lines.push_back(request.header);
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr,
-                                                                      &curl_slist_free_all);
-  for (const std::string& line : lines)
-    headers.reset(curl_slist_append(headers.release(), line.c_str()));
-  Response response;
-  set(CURLOPT_URL, url.c_str());
-  set(CURLOPT_PROXY, "");
-  set(CURLOPT_NOSIGNAL, 1L);
-  set(CURLOPT_CUSTOMREQUEST, request.method);
-  set(CURLOPT_HTTPHEADER, headers.get());
-  set(CURLOPT_CONNECTTIMEOUT, kConnectSeconds);
-  set(CURLOPT_LOW_SPEED_LIMIT, kSlowestBytesPerSecond);
-  set(CURLOPT_LOW_SPEED_TIME, request.body ? kSilentWriteSeconds : kSilentReadSeconds);
-  // libcurl repeats a request by itself if a connection that it had kept closes with no answer.
-  int attempts = 0;
-  set(CURLOPT_PREREQFUNCTION, count_attempt);
-  set(CURLOPT_PREREQDATA, &attempts);
-  set(CURLOPT_WRITEFUNCTION, take_bytes);
-  set(CURLOPT_WRITEDATA, &response.object.bytes);
-  std::istringstream text{std::string(request.body.value_or(""))};
-  std::istream* body = &text;
-  if (request.body) {
-    set(CURLOPT_UPLOAD, 1L);
-    set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.body->size()));
-    set(CURLOPT_READFUNCTION, give_bytes);
-    set(CURLOPT_READDATA, body);
-    set(CURLOPT_SEEKFUNCTION, seek_bytes);
-    set(CURLOPT_SEEKDATA, body);
+  const Signer signer{key_file_->current(), settings_.region};
+  Transport::Call call{.method = request.method,
+                       .url = settings_.bucket_url + '/' + request.target,
+                       .longest_stall = request.longest_stall,
+                       .trickles = request.result != nullptr};
+  call.headers = signer.headers(call.method, call.url, request.body, std::time(nullptr) + skew_);
+  if (!request.header.empty()) call.headers.push_back(request.header);
+  if (request.body) call.body = request.body->bytes;
+  Response response{transport_->exchange(call)};
+  if (response.status == 403 ||
+      (response.status == 400 && response.error_code() == "InvalidToken")) {
+    response.key_changing = key_file_->changing(signer.key);
+  } else if (response.status / 100 == 2 || response.status == 404) {
+    key_file_->note_accepted(signer.key);
   }
-  if (const CURLcode result = curl_easy_perform(handle.get()); result != CURLE_OK) {
-    return {.silence = curl_easy_strerror(result)};
-  }
-  curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
-  const auto header = [&](const char* name) {
-    curl_header* found = nullptr;
-    const CURLHcode code = curl_easy_header(handle.get(), name, 0, CURLH_HEADER, -1, &found);
-    return code == CURLHE_OK ? found->value : "";
-  };
-  response.repeated = attempts > 1;
-  response.object.tag = header("ETag");
-  response.date = curl_getdate(header("Date"), nullptr);
-  handles_->give_back(std::move(handle));
   return response;
 }
 
@@ -259,10 +205,15 @@ std::optional<Object> Client::poll(const std::string& key) const {
   return object_for({.target = key, .polled = true});
 }
 
+std::optional<Object> Client::get_despite_throttling(const std::string& key) const {
+  return object_for({.target = key, .outwaits_throttling = true});
+}
+
 std::optional<Object> Client::object_for(const Request& request) const {
   Response response = send(request);
   if (response.no_such_key()) return std::nullopt;
-  return std::move(response.expect_success().object);
+  response.expect_success();
+  return Object{std::move(response.body), std::move(response.tag)};
 }
 
 std::optional<std::string> Client::get(const std::string& key, std::uint64_t offset,
@@ -271,84 +222,131 @@ std::optional<std::string> Client::get(const std::string& key, std::uint64_t off
       send({.target = key, .header = fmt::format("Range: bytes={}-{}", offset, offset + size - 1)});
   if (response.no_such_key()) return std::nullopt;
   if (response.status == 416) return "";
-  return std::move(response.expect_success().object.bytes);
+  return std::move(response.expect_success().body);
 }
 
 std::map<std::string, std::string> Client::list(const std::string& prefix) const {
-  std::map<std::string, std::string> tags;
-  for (std::string from;;) {
-    Response response =
-        send({.target = fmt::format("?{}list-type=2&prefix={}", from, escaped(prefix))});
-    const ptree answer = parse_xml(response.expect_success().object.bytes);
-    const auto page = answer.get_child_optional("ListBucketResult");
-    if (!page) throw Unavailable("the store's answer is not the list of a bucket");
-    for (const auto& [name, entry] : *page) {
-      if (name == "Contents") tags[entry.get<std::string>("Key")] = entry.get("ETag", "");
-    }
-    if (!page->get("IsTruncated", false)) return tags;
-    from = "continuation-token=" + escaped(page->get<std::string>("NextContinuationToken")) + '&';
+  Listing listing{prefix};
+  list(listing);
+  return std::move(listing.tags);
+}
+
+void Client::list(Listing& listing) const {
+  for (bool more = true; more;) more = list_page(listing, kListingStall);
+}
+
+// A key comes before all that begin with it.
+std::optional<std::string> Client::listed_tag(const std::string& key) const {
+  Listing listing{key};
+  for (bool more = true; more && listing.tags.empty();) more = list_page(listing, kReadStall);
+  return listing.tags.contains(key) ? std::optional(listing.tags.at(key)) : std::nullopt;
+}
+
+bool Client::list_page(Listing& listing, milliseconds longest_stall) const {
+  const std::string query = "list-type=2&prefix=" + escaped(listing.prefix);
+  Response response = send({.target = '?' + (listing.next_page.empty() ? query : listing.next_page),
+                            .longest_stall = longest_stall});
+  const ptree answer = parse_xml(response.expect_success().body);
+  const auto page = answer.get_child_optional("ListBucketResult");
+  if (!page) throw Unavailable("the store's answer is not the list of a bucket");
+  for (const auto& [name, entry] : *page) {
+    if (name == "Contents") listing.tags[entry.get<std::string>("Key")] = entry.get("ETag", "");
   }
+  if (!page->get("IsTruncated", false)) return false;
+  const std::string token = page->get("NextContinuationToken", "");
+  if (!token.empty()) {
+    listing.next_page = fmt::format("continuation-token={}&{}", escaped(token), query);
+  } else if (!listing.tags.empty()) {
+    listing.next_page =
+        fmt::format("{}&start-after={}", query, escaped(listing.tags.rbegin()->first));
+  }
+  if (!listing.asked.insert(listing.next_page).second) {
+    throw Unavailable("the store says that its listing goes on, but gives no further page");
+  }
+  return true;
 }
 
 void Client::put(const std::string& key, std::string_view bytes) const {
-  send({.method = "PUT", .target = key, .body = bytes}).expect_success();
+  send_write({.method = "PUT", .target = key, .body = Payload(bytes)}).expect_success();
 }
 
 void Client::upload(const std::string& key, const std::filesystem::path& file) const {
   const std::uint64_t size = file_size(file);
-  if (size <= kPartBytes) {
-    put(key, read_file(file));
-  } else {
-    upload_large(key, file);
+  for (int sent = 0; sent < kMostSendings; ++sent) {
+    const bool proved = size <= kPartBytes ? upload_small(key, file) : upload_large(key, file);
+    if (size == 0 || holds(key, file, proved ? size - 1 : 0)) return;
   }
-  if (size == 0) return;
-  Response end = send({.target = key,
-                       .header = fmt::format("Range: bytes={}-{}", size - 1, size),
-                       .just_written = true});
-  if (end.status == 416 ||
-      end.expect_success().object.bytes != File(file, O_RDONLY).read(size - 1, 1)) {
-    throw std::runtime_error(fmt::format("the store has not kept {} whole", key));
-  }
+  throw not_kept(key);
 }
 
-void Client::upload_large(const std::string& key, const std::filesystem::path& file) const {
+bool Client::holds(const std::string& key, const std::filesystem::path& file,
+                   std::uint64_t from) const {
+  constexpr std::uint64_t kReadBytes = kPartBytes / 2;
+  const File bytes(file, O_RDONLY);
+  for (const std::uint64_t size = file_size(file); from < size; from += kReadBytes) {
+    const std::uint64_t end = std::min(from + kReadBytes, size);
+    // It asks for a byte past the file's end, which the store must not have.
+    Response part =
+        send({.target = key,
+              .header = fmt::format("Range: bytes={}-{}", from, end == size ? end : end - 1),
+              .just_written = true});
+    if (part.status == 416 || part.expect_success().body != bytes.read(from, end - from))
+      return false;
+  }
+  return true;
+}
+
+bool Client::upload_small(const std::string& key, const std::filesystem::path& file) const {
+  const std::string bytes = read_file(file);
+  const Payload payload(bytes);
+  return payload.has_tag(
+      send({.method = "PUT", .target = key, .body = payload}).expect_success().tag);
+}
+
+bool Client::upload_large(const std::string& key, const std::filesystem::path& file) const {
   Response begun = send({.method = "POST",
                          .target = key + "?uploads=",
-                         .body = "",
+                         .body = Payload(""),
                          .result = "InitiateMultipartUploadResult"});
   const std::string upload =
-      "uploadId=" + escaped(parse_xml(begun.expect_success().object.bytes)
+      "uploadId=" + escaped(parse_xml(begun.expect_success().body)
                                 .get<std::string>("InitiateMultipartUploadResult.UploadId"));
   try {
-    upload_parts(key, upload, file);
+    return upload_parts(key, upload, file);
   } catch (const std::exception&) {
     send_once({.method = "DELETE", .target = key + '?' + upload});
     throw;
   }
 }
 
-void Client::upload_parts(const std::string& key, const std::string& upload,
+bool Client::upload_parts(const std::string& key, const std::string& upload,
                           const std::filesystem::path& file) const {
   const File bytes(file, O_RDONLY);
   const std::uint64_t size = file_size(file);
   ptree parts;
+  bool proved = true;
   for (std::uint64_t offset = 0; offset < size; offset += kPartBytes) {
     const std::uint64_t number = offset / kPartBytes + 1;
+    const std::string content = bytes.read(offset, std::min(kPartBytes, size - offset));
+    const Payload payload(content);
     Response stored = send({.method = "PUT",
                             .target = fmt::format("{}?partNumber={}&{}", key, number, upload),
-                            .body = bytes.read(offset, std::min(kPartBytes, size - offset))});
+                            .body = payload});
     ptree& part = parts.add("CompleteMultipartUpload.Part", "");
     part.put("PartNumber", number);
-    part.put("ETag", stored.expect_success().object.tag);
+    part.put("ETag", stored.expect_success().tag);
+    proved &= payload.has_tag(stored.tag);
   }
   std::ostringstream list;
   boost::property_tree::write_xml(list, parts);
+  const std::string listed = list.str();
   Response completed = send({.method = "POST",
                              .target = key + '?' + upload,
-                             .body = list.str(),
+                             .body = Payload(listed),
                              .result = "CompleteMultipartUploadResult"});
   // A store forgets an upload that it has completed, also if that answer was lost.
   if (completed.status != 404 || !completed.repeated) completed.expect_success();
+  return proved;
 }
 
 std::optional<Object> Client::get_after_write(const std::string& key) const {
@@ -367,10 +365,11 @@ bool Client::put_if(const std::string& key, std::string_view bytes,
        {tag.value_or(""), boost::erase_all_copy(tag.value_or(""), "\"")}) {
     std::optional<std::string> refusal;
     try {
-      const Response response = send({.method = "PUT",
-                                      .target = key,
-                                      .header = tag ? "If-Match: " + form : "If-None-Match: *",
-                                      .body = bytes});
+      const Response response =
+          send_write({.method = "PUT",
+                      .target = key,
+                      .header = tag ? "If-Match: " + form : "If-None-Match: *",
+                      .body = Payload(bytes)});
       if (response.status / 100 == 2) return true;
       if (response.repeated) doubt = response.problem();
       if (response.status != 412 && !response.no_such_key()) refusal = response.problem();

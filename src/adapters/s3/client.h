@@ -6,15 +6,19 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <stdexcept>
 #include <string>
 
 namespace convoy::s3 {
 
+class KeyFile;
+class Transport;
+
 struct Settings {
   std::string bucket_url;  // Such as https://s3.example.edu/lectures. No other host is ever asked.
   std::string region;
-  std::filesystem::path key_file;  // One line: the access key's id, a space, and its secret.
+  std::filesystem::path key_file;  // An access key's id, its secret, and any session token.
 };
 
 // The store did not answer, or refused. Unlike a missing object, that says nothing of any key.
@@ -37,6 +41,14 @@ struct Object {
   std::string tag;  // Its ETag.
 };
 
+// A listing, as far as it has come.
+struct Listing {
+  std::string prefix;
+  std::map<std::string, std::string> tags;  // By key.
+  std::string next_page;                    // The query that asks for it. Empty for the first.
+  std::set<std::string> asked;              // Those of the pages before.
+};
+
 // One bucket of an S3-compatible store. Any thread may call it. Every method blocks, and throws
 // Unavailable. Keys need no escaping.
 class Client {
@@ -52,14 +64,23 @@ class Client {
   // The same, for a caller that asks again by itself. The first attempt's time counts against the
   // patience, so a store that is silent is known to be after one.
   std::optional<Object> poll(const std::string& key) const;
+  // The same, for a caller with little patience that has much more to ask if this fails. It waits
+  // some seconds for a store that is throttling.
+  std::optional<Object> get_despite_throttling(const std::string& key) const;
   // Fewer bytes, or none, where the object ends sooner.
   std::optional<std::string> get(const std::string& key, std::uint64_t offset,
                                  std::size_t size) const;
   // Each key's tag.
   std::map<std::string, std::string> list(const std::string& prefix) const;
+  // Completes it. After Unanswered it may be called again, and goes on from the page that failed.
+  void list(Listing& listing) const;
+  // The object's tag by a listing, which gets only the time of a read.
+  std::optional<std::string> listed_tag(const std::string& key) const;
 
+  // Every write carries digests, and is sent again if it arrives damaged.
   void put(const std::string& key, std::string_view bytes) const;
-  // Returns once the store shows the object, at its full length.
+  // Returns once the store has proved that it holds these bytes, by its tags or by giving them
+  // back.
   void upload(const std::string& key, const std::filesystem::path& file) const;
   // Only over an object with that tag, or with no tag only where there is none. False if another
   // object is there now, or none: if an answer was lost, the other may have followed this write.
@@ -70,20 +91,27 @@ class Client {
  private:
   struct Request;
   struct Response;
-  class Handles;
 
-  Response send(const Request& request) const;
+  Response send(Request request) const;
+  Response send_write(Request request) const;
   Response send_dated(const Request& request) const;
   Response send_once(const Request& request) const;
   std::optional<Object> object_for(const Request& request) const;
   std::optional<Object> get_after_write(const std::string& key) const;
-  void upload_large(const std::string& key, const std::filesystem::path& file) const;
-  void upload_parts(const std::string& key, const std::string& upload,
+  // False after the last page.
+  bool list_page(Listing& listing, std::chrono::milliseconds longest_stall) const;
+  // Whether the object, from that byte on, is the file.
+  bool holds(const std::string& key, const std::filesystem::path& file, std::uint64_t from) const;
+  // These say whether the store's tags prove that every part came whole.
+  bool upload_small(const std::string& key, const std::filesystem::path& file) const;
+  bool upload_large(const std::string& key, const std::filesystem::path& file) const;
+  bool upload_parts(const std::string& key, const std::string& upload,
                     const std::filesystem::path& file) const;
 
   Settings settings_;
   std::chrono::milliseconds patience_;
-  std::unique_ptr<Handles> handles_;
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<KeyFile> key_file_;
   // By how much the store's clock was ahead of this one, when it last refused a request's date.
   mutable std::atomic<std::time_t> skew_ = 0;
 };

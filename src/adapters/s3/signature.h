@@ -1,20 +1,35 @@
 #pragma once
 
 #include <ctime>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "adapters/s3/key_file.h"
+
 namespace convoy::s3 {
 
+// What a request carries. The store refuses it if it arrives with other digests than these.
+struct Payload {
+  // The bytes must outlive it.
+  explicit Payload(std::string_view its_bytes);
+
+  // Whether this ETag is its MD5, as a store that does not encrypt makes them.
+  bool has_tag(std::string_view tag) const;
+
+  std::string_view bytes;
+  std::string md5;
+  std::string sha256;
+};
+
 struct Signer {
-  std::string key_id;
-  std::string secret;
+  Key key;
   std::string region;
 
   // The headers of AWS Signature Version 4, for a URL that is escaped and whose query is in order.
   // Debian 12's libcurl can sign only with this machine's time: it sends any other date twice.
   std::vector<std::string> headers(std::string_view method, std::string_view url,
-                                   std::time_t now) const;
+                                   const std::optional<Payload>& payload, std::time_t now) const;
 };
 
 }  // namespace convoy::s3

@@ -37,7 +37,7 @@ class ScriptedStore : public Bucket {
     return gone.contains(id) ? std::optional<EditionNumber>(0) : std::nullopt;
   }
 
-  Stamps stamps() const override {
+  Stamps stamps_in_steps(const std::string& /*mark*/) const override {
     Stamps stamps;
     for (const auto& [id, version] : listed) stamps[id] = std::to_string(version);
     return stamps;

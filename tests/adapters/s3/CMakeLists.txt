@@ -1,0 +1,1 @@
+convoy_test(s3 convoy_s3)
