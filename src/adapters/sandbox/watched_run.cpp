@@ -31,6 +31,23 @@ std::uint64_t memory_bytes_of(const std::filesystem::path& process) {
   return kib << 10;
 }
 
+// All that it has read and written, with the children that it has waited for.
+std::uint64_t bytes_moved_by(const std::filesystem::path& process) {
+  std::ifstream counts(process / "io");
+  std::uint64_t sum = 0;
+  std::uint64_t bytes = 0;
+  for (std::string name; counts >> name >> bytes;) {
+    if (name == "rchar:" || name == "wchar:") sum += bytes;
+  }
+  return sum;
+}
+
+struct Usage {
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t moved_bytes = 0;
+  std::size_t processes = 0;
+};
+
 class Child {
  public:
   explicit Child(std::vector<std::string> command) {
@@ -73,18 +90,18 @@ class Child {
     return count > 0 ? std::optional(std::string(bytes.data(), count)) : std::nullopt;
   }
 
-  bool exceeds(const Patience& patience) const {
-    std::uint64_t bytes = 0;
-    std::size_t processes = 0;
+  Usage usage() const {
+    Usage usage;
     for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
       pid_t process = 0;
       const std::string name = entry.path().filename();
       std::from_chars(name.data(), name.data() + name.size(), process);
       if (process == 0 || ::getpgid(process) != id_) continue;
-      bytes += memory_bytes_of(entry);
-      ++processes;
+      usage.memory_bytes += memory_bytes_of(entry);
+      usage.moved_bytes += bytes_moved_by(entry);
+      ++usage.processes;
     }
-    return bytes > patience.memory_bytes || processes > patience.processes;
+    return usage;
   }
 
  private:
@@ -110,6 +127,7 @@ Ending run_watched(std::vector<std::string> command, const Patience& patience,
   const auto began = Clock::now();
   auto heard = began;
   auto counted = began;
+  std::uint64_t moved_bytes = 0;
   std::string line;
   while (const auto bytes = child.read()) {
     for (const char letter : *bytes) {
@@ -124,10 +142,14 @@ Ending run_watched(std::vector<std::string> command, const Patience& patience,
     if (check) check();
     if (stop.stop_requested()) return Ending::kStopped;
     if (Clock::now() > counted + kCountEvery) {
-      if (child.exceeds(patience)) return Ending::kTooLarge;
+      const Usage usage = child.usage();
+      if (usage.memory_bytes > patience.memory_bytes || usage.processes > patience.processes) {
+        return Ending::kTooLarge;
+      }
       counted = Clock::now();
+      if (std::exchange(moved_bytes, usage.moved_bytes) != usage.moved_bytes) heard = counted;
     }
-    if (Clock::now() > std::min(began + patience.in_all, heard + patience.for_a_line)) {
+    if (Clock::now() > std::min(began + patience.in_all, heard + patience.for_a_sign)) {
       return Ending::kOutOfTime;
     }
   }

@@ -11,7 +11,9 @@ namespace convoy::sandbox {
 
 struct Patience {
   Duration in_all;
-  Duration for_a_line;
+  // For a line, or for any of its processes to read or write. One that spins or sleeps does
+  // neither.
+  Duration for_a_sign;
   // Of all its processes together, which are counted each second.
   std::uint64_t memory_bytes = UINT64_MAX;
   std::size_t processes = SIZE_MAX;

@@ -137,6 +137,13 @@ TEST_F(WatchedRun, EndsOneThatIsSilentOrSlowOrUnwanted) {
   EXPECT_EQ(run("sleep 600", {1h, 1h}, unwanted.get_token()), Ending::kStopped);
 }
 
+TEST_F(WatchedRun, LetsOneGoOnThatReadsAndWritesWithoutALine) {
+  EXPECT_EQ(run("timeout --foreground 4 cat /dev/zero >/dev/null; echo end", {1h, 3s}),
+            Ending::kByItself);
+  EXPECT_THAT(lines, ElementsAre("end"));
+  EXPECT_EQ(run("while :; do :; done", {1h, 200ms}), Ending::kOutOfTime);
+}
+
 TEST_F(WatchedRun, EndsOneWhoseProcessesTogetherAreTooManyOrTooLarge) {
   const auto each = [](const std::string& command) {
     return "for i in 1 2 3 4; do (" + command + " &); done; sleep 600";
