@@ -14,6 +14,6 @@ Zeros before the first sound or in the last second are ordinary. A hole that fil
 Asking that the hole begin at a disk block would spare muted passages, but an interrupted download ends anywhere.
 
 For a while, sound that began in zeros and returned to them twice or more was taken for gated, and drew no warning. But a late start with two holes is those very bytes,
-so no rule can spare the one and name the other. The exception is gone, and two older tests, whose beeps have zeros between them, now expect the warning.
+so no rule can spare the one and name the other. The exception is gone, and two older tests, whose beeps had zeros between them, [have other inputs](../changed-tests-ingest.md).
 
 **Test.** `IngestTest.ZerosInUncompressedSoundAreNamed`.

@@ -4,8 +4,8 @@
 
 namespace convoy::media {
 
-// The size into which a picture that changes its size is fitted: the largest that it has for more
-// than a moment. A file's header tells only of the first. Requires a picture.
-Size choose_canvas(const Source& source);
+// Reads the key frames, at which a picture may change its size, orientation and colours. It sets
+// the source's looks, and the picture's size to the largest that is shown for more than a moment.
+void survey_pictures(Source& source, Warnings& warnings);
 
 }  // namespace convoy::media

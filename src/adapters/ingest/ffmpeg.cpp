@@ -72,14 +72,16 @@ ProgramResult ffmpeg(Arguments arguments, const OnLine& on_line) {
 
 ProgramResult ffmpeg(Arguments arguments, Frame frames, const Progress& progress) {
   arguments.insert(arguments.begin(), {"-progress", "pipe:1"});
-  // The time is that of the output which is furthest, so a count of pictures is the honest one.
-  std::optional<double> pictures;
+  // FFmpeg's own report gives the time of the output that is furthest, and waits until every output
+  // has begun, which that for closed captions may never do. It serves only for sound alone.
+  bool pictures = false;
   return ffmpeg(std::move(arguments), [&](std::string_view line) {
-    if (line.starts_with("frame=")) pictures = number_after(line, "=");
-    if (!progress || !line.starts_with("out_time_us=")) return;
-    const double made =
-        pictures.value_or(number_after(line, "=").value_or(0) / 1e6 * kFramesPerSecond);
-    progress(std::clamp(made / frames, 0.0, 1.0));
+    std::optional<double> made = number_after(line, " pts:");
+    pictures |= made || line.starts_with("frame=");
+    if (!pictures && line.starts_with("out_time_us=")) {
+      made = number_after(line, "=").value_or(0) / 1e6 * kFramesPerSecond;
+    }
+    if (progress && made) progress(std::clamp(*made / frames, 0.0, 1.0));
   });
 }
 

@@ -23,6 +23,9 @@ inline constexpr const char* kRecordingFormats =
     "ac3,eac3";
 // How far into a file a track may begin. FFmpeg holds that much in memory while it looks.
 inline constexpr int kProbeMegabytes = 200;
+// Filters that print a line with each picture's "pts:" as it passes.
+inline constexpr const char* kPrintTimes =
+    "metadata=add:key=passed:value=1,metadata=print:key=passed:file=-:direct=1";
 
 void append(Arguments& arguments, const Arguments& more);
 
@@ -39,7 +42,8 @@ std::string output_name(const std::filesystem::path& file);
 ProgramResult ffprobe(const std::filesystem::path& file, Arguments arguments,
                       const OnLine& on_line);
 ProgramResult ffmpeg(Arguments arguments, const OnLine& on_line = {});
-// For a run that makes so many frames, and prints nothing.
+// For a run that makes so many frames. It prints nothing but, if they have pictures, their times
+// in frames, by kPrintTimes.
 ProgramResult ffmpeg(Arguments arguments, Frame frames, const Progress& progress);
 
 // FFmpeg's first complaint, fit for a one-line error.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <utility>
 
 #include "adapters/ingest/captions.h"
@@ -11,6 +12,7 @@
 #include "adapters/ingest/recording.h"
 #include "adapters/ingest/text.h"
 #include "adapters/ingest/trimmed_captions.h"
+#include "base/core/cores.h"
 
 namespace convoy::media {
 namespace {
@@ -53,7 +55,9 @@ class Changes {
   void convert(Frame usual_key_interval, const Progress& progress) {
     digest_ = Fingerprint::of(request_.file).digest;
     Source source = survey(request_.file, request_.tracks, draft_.path(), warnings_);
-    source.threads = request_.threads;
+    // FFmpeg counts the cores that it may run on, and knows of no quota.
+    const bool rationed = request_.threads == 0 && std::isfinite(quota_of_cores());
+    source.threads = rationed ? usable_cores() : request_.threads;
     check_captions_against(source.frames);
     for (const Track& track : source.subtitles) {
       extract(fmt::format("subtitle track {}", track.number), track.language, source.frames,

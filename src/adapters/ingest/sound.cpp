@@ -4,7 +4,6 @@
 
 #include <array>
 #include <cmath>
-#include <span>
 #include <utility>
 
 #include "adapters/ingest/timeline.h"
@@ -108,14 +107,6 @@ Spans one_sided(const std::vector<Second>& seconds) {
   return spans;
 }
 
-// An expression of FFmpeg's. It halves the spans, as FFmpeg refuses a sum of a hundred terms.
-std::string during(std::span<const Span> spans) {
-  if (spans.size() == 1) return fmt::format("between(t,{},{})", spans[0].begin, spans[0].end);
-  const std::size_t half = spans.size() / 2;
-  return fmt::format("if(lt(t,{}),{},{})", spans[half].begin, during(spans.first(half)),
-                     during(spans.subspan(half)));
-}
-
 // A filter that brings sound above full scale down, as a whole. A bang, in one second or a tenth
 // of them, is left to the limiter, or it would make the voice faint.
 std::string within_full_scale(const std::vector<Second>& seconds, Warnings& warnings) {
@@ -151,6 +142,19 @@ std::string repairs(const std::vector<Second>& seconds, Warnings& warnings) {
 }
 
 }  // namespace
+
+void retime_sound(const fs::path& decoded, const Passages& passages) {
+  if (passages.empty()) return;
+  const fs::path script = decoded.parent_path() / "retiming.filters";
+  const fs::path retimed = decoded.parent_path() / "retimed.mka";
+  write_file(script, fmt::format("{},{}", kInStep, sound_retiming(passages)));
+  Arguments arguments = input(decoded);
+  append(arguments, {"-filter_complex_script", output_name(script), "-sample_fmt", "s32"});
+  append(arguments, {"-c:a", "flac", "-compression_level", "0", "-f", "matroska"});
+  arguments.push_back(output_name(retimed));
+  ffmpeg(arguments);
+  fs::rename(retimed, decoded);
+}
 
 void encode_sound(const fs::path& decoded, Frame frames, const fs::path& output,
                   const Progress& progress, Warnings& warnings) {

@@ -5,6 +5,9 @@
 
 namespace convoy::media {
 
+// Puts decoded sound on the lecture's clock, in place.
+void retime_sound(const std::filesystem::path& decoded, const Passages& passages);
+
 inline constexpr std::uint64_t kSampleRate = 48'000;
 inline constexpr std::uint64_t kSamplesPerFrame = kSampleRate / kFramesPerSecond;
 

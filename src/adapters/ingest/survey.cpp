@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "adapters/ingest/canvas.h"
+#include "adapters/ingest/edit_list.h"
 #include "adapters/ingest/framing.h"
 #include "adapters/ingest/matroska.h"
 #include "adapters/ingest/takes.h"
@@ -53,25 +54,41 @@ struct Scan {
 // Asks FFmpeg itself, so that the times are those that it will use when it converts.
 Scan scan_packets(Source& source) {
   Arguments arguments = source.input();
+  int output = 0;
   for (const auto& track : {source.picture, source.sound}) {
-    if (track) append(arguments, {"-map", fmt::format("0:{}", track->stream)});
+    if (!track) continue;
+    append(arguments, {"-map", fmt::format("0:{}", track->stream)});
+    // After a cut the clock goes back, behind packets that are only decoded, and a copy would raise
+    // its times to theirs. So packets are numbered in place of that clock, from far below 0.
+    if (track->edited) {
+      append(arguments, {fmt::format("-bsf:{}", output), "setts=pts=PTS:dts=N-1e9"});
+    }
+    ++output;
   }
   append(arguments, {"-c", "copy", "-copyinkf", "-f", "framecrc", "-"});
   Timeline timeline;
   ProgramResult result = ffmpeg(arguments, [&](auto line) { timeline.read_line(line); });
+  Scan scan{std::move(result)};
   if (source.picture) {
-    source.picture_spans = timeline.spans(0);
+    const Passages& passages = source.picture->passages;
+    source.picture_spans = source.pictures_read = timeline.spans(0);
     source.picture_beginnings = timeline.beginnings(0);
+    // A passage shows a picture throughout, also one that began before it.
+    if (!passages.empty() && !source.pictures_read.empty()) {
+      source.picture_spans = shown_spans(passages, {{0, kAnyGapSeconds}});
+    }
+    source.first_key_seconds = shown_at(passages, timeline.first_key(0));
   }
-  if (source.sound) source.sound_spans = timeline.spans(source.picture ? 1 : 0);
-  source.first_key_seconds = source.picture ? timeline.first_key(0) : 0;
-  double overlap = 0;
   if (source.sound) {
-    for (const Pile& pile : timeline.piles(source.picture ? 1 : 0)) {
-      overlap = std::max(overlap, pile.seconds);
+    const int stream = source.picture ? 1 : 0;
+    source.sound_read = timeline.spans(stream);
+    source.sound_spans = shown_spans(source.sound->passages, source.sound_read);
+    scan.zeros = shown_spans(source.sound->passages, timeline.zeros(stream));
+    for (const Pile& pile : timeline.piles(stream)) {
+      scan.overlap = std::max(scan.overlap, pile.seconds);
     }
   }
-  return {std::move(result), overlap, timeline.zeros(source.picture ? 1 : 0)};
+  return scan;
 }
 
 // As the file has them, before FFmpeg mends their times.
@@ -159,7 +176,7 @@ void close_clock_jumps(Source& source, const RawPackets& raw, Warnings& warnings
 // copy in one format has the time of its samples. Nothing if the format never changes.
 std::optional<Source> survey_evened_sound(const Source& source, const Headers& headers,
                                           const fs::path& scratch, Warnings& warnings) {
-  if (source.picture || !source.subtitles.empty()) return std::nullopt;
+  if (source.picture || !source.subtitles.empty() || source.sound->edited) return std::nullopt;
   // A clock that shows gaps is a real one, except in Ogg, where it counts each take's samples.
   if (headers.format != "ogg" && !gaps_in(source.sound_spans, kNoticedGapSeconds).empty()) {
     return std::nullopt;
@@ -330,6 +347,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   if (!source.picture && !source.sound)
     throw std::runtime_error("it has neither picture nor sound");
 
+  if (headers.format.starts_with("mov,")) follow_edit_lists(source, scratch, warnings);
   const Scan scan = scan_packets(source);
   if (scan.overlap > kNoticedGapSeconds ||
       boost::contains(scan.result.messages, "duplicated MOOV")) {
@@ -357,7 +375,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   warn_of_zeroed_sound(source, headers, scan.zeros, warnings);
   warn_of_late_tracks(source, headers, scan, warnings);
   warn_of_unread_bytes(source, raw, framing, warnings);
-  if (source.picture) source.picture->shown = choose_canvas(source);
+  if (source.picture) survey_pictures(source, warnings);
   return source;
 }
 

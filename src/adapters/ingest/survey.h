@@ -22,10 +22,14 @@ struct Source {
   double longest_gap_seconds = 0;
   // Where each track has packets, on the lecture's clock.
   Spans picture_spans;
-  Spans picture_beginnings;
   Spans sound_spans;
-  double first_key_seconds = 0;  // No picture can be relied on before then.
-  Frame frames = 0;              // To the end of the longer one.
+  // The same on FFmpeg's clock, which differs for a track with passages.
+  Spans pictures_read;
+  Spans picture_beginnings;
+  Spans sound_read;
+  double first_key_seconds = 0;              // No picture can be relied on before then.
+  std::vector<std::pair<Look, Span>> looks;  // Of the picture, one after another.
+  Frame frames = 0;                          // To the end of the longer one.
   bool damaged = false;
   std::size_t threads = 0;  // For each decoder and encoder. 0 leaves it to FFmpeg.
 

@@ -7,6 +7,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/core/types.h"
+
 namespace convoy::media {
 namespace {
 
@@ -67,6 +69,22 @@ std::string clock_text(double seconds) {
   const auto whole = static_cast<std::int64_t>(seconds);
   if (whole < 3600) return fmt::format("{}:{:02}", whole / 60, whole % 60);
   return fmt::format("{}:{:02}:{:02}", whole / 3600, whole / 60 % 60, whole % 60);
+}
+
+// It halves the spans, as FFmpeg refuses a sum of a hundred terms.
+std::string during(std::span<const Span> spans) {
+  if (spans.size() == 1) return fmt::format("between(t,{},{})", spans[0].begin, spans[0].end);
+  const std::size_t half = spans.size() / 2;
+  return fmt::format("if(lt(t,{}),{},{})", spans[half].begin, during(spans.first(half)),
+                     during(spans.subspan(half)));
+}
+
+std::string during_frames(Spans spans) {
+  const auto before_frame = [](double seconds) {
+    return (std::round(seconds * kFramesPerSecond) - 0.5) / kFramesPerSecond;
+  };
+  for (Span& span : spans) span = {before_frame(span.begin), before_frame(span.end)};
+  return during(spans);
 }
 
 void Timeline::read_line(std::string_view line) {

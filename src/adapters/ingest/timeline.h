@@ -3,6 +3,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,11 @@ double total_length(const Spans& spans);
 std::string describe_spans(const Spans& spans);
 // Such as "4:05" or "1:04:05".
 std::string clock_text(double seconds);
+
+// An expression of FFmpeg's, which is 1 while `t` is in one of the spans. There must be one.
+std::string during(std::span<const Span> spans);
+// The same for the lecture's frames, of which each shows the picture that is nearest in time.
+std::string during_frames(Spans spans);
 
 // Packets that have the time of the one before them.
 struct Pile {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
-#include <cmath>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "adapters/ingest/ffmpeg.h"
@@ -16,17 +16,6 @@ using nlohmann::json;
 
 // A track this much quieter than another holds an open input's hiss, and no voice.
 constexpr double kDrownedDecibels = 30;
-
-Size shown_size(const json& stream) {
-  const std::string shape = stream.value("sample_aspect_ratio", "1:1");
-  const double wide = number_after(shape, "").value_or(0) / number_after(shape, ":").value_or(1);
-  Size size{stream.value("width", 0), stream.value("height", 0)};
-  if (wide > 0.1 && wide < 10) size.width = static_cast<int>(std::lround(size.width * wide));
-  for (const json& data : stream.value("side_data_list", json::array())) {
-    if (std::abs(data.value("rotation", 0)) % 180 == 90) std::swap(size.width, size.height);
-  }
-  return size;
-}
 
 // FFmpeg guesses a layout for up to eight channels. More are a recorder's inputs, taken in pairs.
 std::string mix_for(const json& stream) {
@@ -43,17 +32,18 @@ std::string mix_for(const json& stream) {
 
 Track read_track(const json& stream) {
   const std::string field_order = stream.value("field_order", "unknown");
-  return {.stream = stream.at("index"),
-          .is_default = stream.at("disposition").at("default") == 1,
-          .codec = stream.value("codec_name", ""),
-          .language = stream.value("tags", json::object()).value("language", "und"),
-          .seconds = number_after(stream.value("duration", ""), ""),
-          .mix = mix_for(stream),
-          .shown = shown_size(stream),
-          .interlaced = field_order != "progressive" && field_order != "unknown",
-          .matrix = stream.value("color_space", "unknown"),
-          .transfer = stream.value("color_transfer", "unknown"),
-          .primaries = stream.value("color_primaries", "unknown")};
+  const Look look = look_of(stream);
+  return {
+      .stream = stream.at("index"),
+      .id = static_cast<std::uint32_t>(std::strtoul(stream.value("id", "0").c_str(), nullptr, 16)),
+      .is_default = stream.at("disposition").at("default") == 1,
+      .codec = stream.value("codec_name", ""),
+      .language = stream.value("tags", json::object()).value("language", "und"),
+      .seconds = number_after(stream.value("duration", ""), ""),
+      .mix = mix_for(stream),
+      .shown = shown_size(stream, look.orientation),
+      .interlaced = field_order != "progressive" && field_order != "unknown",
+      .look = look};
 }
 
 const Track& numbered(const std::vector<Track>& tracks, int number, std::string_view kind) {
@@ -113,11 +103,11 @@ Headers read_headers(const fs::path& file) {
   const ProgramResult result =
       ffprobe(file,
               {"-of", "json", "-show_entries",
-               "format=format_name,start_time,duration:stream=index,codec_type,codec_name,codec_"
+               "format=format_name,start_time,duration:stream=index,id,codec_type,codec_name,codec_"
                "tag_string,duration,width,"
                "height,sample_aspect_ratio,channels,channel_layout,color_space,color_transfer,"
                "color_primaries,field_order:"
-               "stream_tags=language:stream_side_data=rotation:"
+               "stream_tags=language:stream_side_data=displaymatrix:"
                "stream_disposition=attached_pic,default:chapter=start_time:chapter_tags"},
               [&](std::string_view line) { text += line; });
   const json fields = json::parse(text);

@@ -5,34 +5,31 @@
 #include <string>
 #include <vector>
 
+#include "adapters/ingest/look.h"
+#include "adapters/ingest/passages.h"
+
 // What a file's headers say, and which of its tracks to use.
 
 namespace convoy::media {
 
 using Warnings = std::vector<std::string>;
 
-struct Size {
-  int width = 0;
-  int height = 0;
-
-  int longer_side() const { return std::max(width, height); }
-  bool operator==(const Size&) const = default;
-};
-
 struct Track {
-  int stream = 0;  // FFmpeg's index.
-  int number = 0;  // Among the tracks of its kind, from 1.
+  int stream = 0;        // FFmpeg's index.
+  int number = 0;        // Among the tracks of its kind, from 1.
+  std::uint32_t id = 0;  // The container's number for it, if it has one.
   bool is_default = false;
   std::string codec;
   std::string language;
   std::optional<double> seconds;
-  std::string mix;  // A filter that makes stereo of sound for which FFmpeg has no rule.
+  std::string mix;      // A filter that makes stereo of sound for which FFmpeg has no rule.
+  bool edited = false;  // Its edit list is more than a late start and one plain cut.
+  Passages passages;
+  double edits_end = 0;  // With any blank after the passages.
   // The rest is for pictures.
   Size shown;  // Upright, with square pixels.
   bool interlaced = false;
-  std::string matrix;
-  std::string transfer;
-  std::string primaries;
+  Look look;  // At its beginning.
 };
 
 // Where a chapter begins, on the file's own clock.

@@ -5,64 +5,32 @@
 #include <boost/algorithm/string.hpp>
 #include <fstream>
 
+#include "adapters/ingest/fitting.h"
 #include "adapters/ingest/sound.h"
 #include "adapters/ingest/takes.h"
+#include "base/core/file.h"
 
 namespace convoy::media {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kTallestStandardDefinition = 576;
 // Decoders drop a little at either end, and round the times of the rest.
 constexpr double kNoticedLossSeconds = 0.3;
 constexpr double kNoticedLateSeconds = 0.5;
 // Takes overlap a little, and a recorder's two clocks drift apart.
 constexpr double kNoticedExcessShare = 0.02;
 
-struct Colours {
-  std::string matrices;  // Options of the scale filter.
-  std::string filters;
-  const char* result = "bt709";
-};
-
-// Both usual matrices are kept, as converting one to the other takes longer than the encoding.
-Colours colours_of(const Track& track) {
-  if (track.transfer == "arib-std-b67" || track.transfer == "smpte2084") {
-    // Both curves are defined for BT.2020, and some recorders name only the curve.
-    return {.filters = fmt::format(
-                ",setparams=color_primaries={}:colorspace={},zscale=t=linear:npl=100,"
-                "format=gbrpf32le,zscale=p=bt709,tonemap=mobius,zscale=t=bt709:m=bt709:r=tv",
-                track.primaries == "unknown" ? "bt2020" : "auto",
-                track.matrix == "unknown" ? "bt2020nc" : "auto")};
-  }
-  const std::string to_709 = ":out_color_matrix=bt709:out_range=tv";
-  // Players assume this of an unmarked picture. FFmpeg would take every size for BT.601.
-  const std::string matrix = track.matrix != "unknown"                         ? track.matrix
-                             : track.shown.height > kTallestStandardDefinition ? "bt709"
-                                                                               : "smpte170m";
-  const std::string from = matrix == "bt709" ? ":in_color_matrix=bt709" : "";
-  if (track.primaries == "smpte431" || track.primaries == "smpte432" ||
-      track.primaries == "bt2020") {
-    return {
-        from + to_709,
-        fmt::format(",format=yuv420p,zscale=pin={}:tin=709:min=709:rin=tv:p=709:t=709:m=709:r=tv",
-                    track.primaries)};
-  }
-  if (matrix == "smpte170m" || matrix == "bt470bg") {
-    return {":in_color_matrix=bt601:out_color_matrix=bt601:out_range=tv", "", "smpte170m"};
-  }
-  return {from + to_709};
-}
-
 // Its outputs are [seen], every decoded picture, [captioned], those with closed captions, and
-// [rung0], [rung1]... FFmpeg has applied any rotation. A picture whose shape changes is fitted
-// between black bars.
-std::string picture_graph(const Source& source, const std::vector<Rung>& ladder) {
+// [rung0], [rung1]...
+std::string picture_graph(const Source& source, const std::vector<Rung>& ladder, Size canvas,
+                          const Fitting& fitting) {
   const Track& track = *source.picture;
-  const Size canvas =
-      std::ranges::max(ladder, {}, [](const Rung& rung) { return rung.size.width; }).size;
-  const Colours colours = colours_of(track);
+  const Spans blanks =
+      missing_from({{0, track.edits_end}}, shown_spans(track.passages, {{0, kAnyGapSeconds}}), 0);
+  const std::string black_in_blanks =
+      blanks.empty() ? ""
+                     : fmt::format("drawbox=c=black:t=fill:enable='{}',", during_frames(blanks));
   // FFmpeg would fill the time before a late picture with that picture, out of step with the sound.
   const std::string black_until_it_begins =
       source.first_key_seconds < kNoticedLateSeconds
@@ -71,14 +39,12 @@ std::string picture_graph(const Source& source, const std::vector<Rung>& ladder)
                         canvas.height, kFramesPerSecond);
   std::string graph = fmt::format(
       "[0:{0}]split[all][count];[count]crop=2:2:0:0:exact=1,split[seen][marked];"
-      "[marked]sidedata=select:A53_CC,scale=16:16,format=yuv420p[captioned];"
-      "[all]{2}fps={1}:eof_action=pass,"
-      "scale=w='max(2,2*round(min({3},{4}*dar+1)/2-0.01))':"
-      "h='max(2,2*round(min({4},{3}/dar+1)/2-0.01))':eval=frame:flags=bicubic{5},"
-      "pad={3}:{4}:-1:-1:eval=frame{6},setsar=1,format=yuv420p{9},"
-      "tpad=stop=-1:stop_mode=clone,trim=end_pts={8},split={7}",
-      track.stream, kFramesPerSecond, track.interlaced ? "yadif," : "", canvas.width, canvas.height,
-      colours.matrices, colours.filters, ladder.size(), source.frames, black_until_it_begins);
+      "[marked]{10}{3}sidedata=select:A53_CC,scale=16:16,format=yuv420p[captioned];"
+      "[all]{2}{3}fps={1}:eof_action=pass,tpad=stop=-1:stop_mode=clone,trim=end_pts={6},"
+      "{4}{5},trim=end_pts={6},{7}{8},split={9}",
+      track.stream, kFramesPerSecond, track.interlaced ? "yadif," : "",
+      picture_retiming(track.passages), fitting.filters, black_until_it_begins, source.frames,
+      black_in_blanks, kPrintTimes, ladder.size(), picture_cutting(track.passages));
   for (std::size_t rung = 0; rung < ladder.size(); ++rung) graph += fmt::format("[copy{}]", rung);
   for (std::size_t rung = 0; rung < ladder.size(); ++rung) {
     graph += fmt::format(";[copy{0}]scale={1}:{2}:flags=bicubic,setsar=1[rung{0}]", rung,
@@ -88,15 +54,21 @@ std::string picture_graph(const Source& source, const std::vector<Rung>& ladder)
 }
 
 Arguments picture_outputs(const Source& source, const std::vector<Rung>& ladder, Frame key_interval,
-                          const Transcoded& files) {
-  Arguments arguments{"-filter_complex", picture_graph(source, ladder)};
+                          const Transcoded& files, const fs::path& folder, Warnings& warnings) {
+  const Size canvas =
+      std::ranges::max(ladder, {}, [](const Rung& rung) { return rung.size.width; }).size;
+  const Fitting fitting = fit_pictures(source, canvas, warnings);
+  // They may be longer than an argument can be.
+  const fs::path script = folder / "picture.filters";
+  write_file(script, picture_graph(source, ladder, canvas, fitting));
+  Arguments arguments{"-filter_complex_script", output_name(script)};
   append(arguments, {"-filter_complex_threads", std::to_string(source.threads)});
   for (std::size_t rung = 0; rung < ladder.size(); ++rung) {
     // Constant quality under a ceiling, so slides take little.
     const std::string x264 = fmt::format(
         "keyint={0}:min-keyint={0}:scenecut=0:bframes=0:repeat-headers=1:crf=24:"
         "vbv-maxrate={1}:vbv-bufsize={1}:colorprim=bt709:transfer=bt709:colormatrix={2}",
-        key_interval, ladder[rung].ceiling_kbit_s, colours_of(*source.picture).result);
+        key_interval, ladder[rung].ceiling_kbit_s, fitting.matrix);
     append(arguments, {"-map", fmt::format("[rung{}]", rung), "-fps_mode", "cfr", "-r",
                        std::to_string(kFramesPerSecond)});
     append(arguments,
@@ -127,7 +99,7 @@ void warn_of_crowded_sound(const Timeline& decoded, Warnings& warnings) {
 
 // Of the pictures that share a time, one is shown. A few are a recorder's burst if the next soon
 // follows. Otherwise they may be a second take, which a copying program had no other times for.
-void report_hidden_pictures(const Timeline& decoded, Warnings& warnings) {
+void report_hidden_pictures(const Timeline& decoded, const Passages& passages, Warnings& warnings) {
   constexpr std::size_t kLongestBurst = 8;
   Spans places;
   std::size_t hidden = 0;
@@ -136,7 +108,8 @@ void report_hidden_pictures(const Timeline& decoded, Warnings& warnings) {
     if (pile.hidden > 1 && 3 * pile.hidden >= decoded.packets(0)) {
       throw several_takes("its own clock");
     }
-    places.push_back({pile.time, pile.time});
+    const double shown = shown_at(passages, pile.time);
+    places.push_back({shown, shown});
     hidden += pile.hidden;
   }
   if (hidden == 0) return;
@@ -167,8 +140,8 @@ Spans held_like(Spans decoded, const Spans& packets) {
 }
 
 // False if nothing is missing.
-bool report_loss(std::string_view kind, const Spans& wanted, const Spans& decoded,
-                 Warnings& warnings, double held_until = 0) {
+bool report_loss(std::string_view kind, const Passages& passages, const Spans& wanted,
+                 const Spans& decoded, Warnings& warnings, double held_until = 0) {
   Spans lost = missing_from(wanted, decoded, kNoticedLossSeconds);
   if (decoded.empty() || total_length(lost) > total_length(wanted) / 2) {
     throw std::runtime_error(fmt::format("FFmpeg cannot decode most of its {}", kind));
@@ -180,8 +153,9 @@ bool report_loss(std::string_view kind, const Spans& wanted, const Spans& decode
     span.end =
         std::max(span.end, next == decoded.end() ? held_until : std::min(held_until, next->begin));
   }
-  warnings.push_back(
-      fmt::format("its {} cannot be decoded {}", kind, describe_spans(joined(std::move(lost)))));
+  lost = shown_spans(passages, joined(std::move(lost)));
+  if (lost.empty()) return false;
+  warnings.push_back(fmt::format("its {} cannot be decoded {}", kind, describe_spans(lost)));
   return true;
 }
 
@@ -197,13 +171,13 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
   const fs::path picture_times = folder / "picture.times";
   const fs::path sound_times = folder / "sound.times";
 
-  Arguments arguments{"-max_error_rate", "1"};
+  Arguments arguments{"-max_error_rate", "1", "-autorotate", "0"};
   // Starting the filters afresh at a new size would drop the picture that they hold, which in a
   // screen capture may stand for minutes. The deinterlacer cannot go on without it.
   if (source.picture && !source.picture->interlaced) append(arguments, {"-reinit_filter:v", "0"});
   append(arguments, source.input());
   if (source.picture) {
-    append(arguments, picture_outputs(source, ladder, key_interval, files));
+    append(arguments, picture_outputs(source, ladder, key_interval, files, folder, warnings));
     append(arguments, {"-map", "[seen]", "-fps_mode", "passthrough", "-enc_time_base", "1/1000"});
     append(arguments, {"-c:v", "wrapped_avframe", "-f", "framecrc", output_name(picture_times)});
     append(arguments,
@@ -229,16 +203,18 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
     damaged |= boost::contains(result.messages, fmt::format("frame in stream {}\n", stream)) ||
                boost::contains(result.messages, fmt::format("decoding stream #0:{}:", stream));
     const Timeline decoded = timeline_in(picture_times);
-    report_hidden_pictures(decoded, warnings);
-    explained |= report_loss("picture", source.picture_beginnings,
+    report_hidden_pictures(decoded, source.picture->passages, warnings);
+    explained |= report_loss("picture", source.picture->passages, source.picture_beginnings,
                              held_like(decoded.spans(0), source.picture_beginnings), warnings,
-                             source.picture_spans.empty() ? 0 : source.picture_spans.back().end);
+                             source.pictures_read.empty() ? 0 : source.pictures_read.back().end);
   }
   if (source.sound) {
     const Timeline decoded = timeline_in(sound_times);
-    explained |= report_loss("sound", source.sound_spans, decoded.spans(0), warnings);
+    explained |=
+        report_loss("sound", source.sound->passages, source.sound_read, decoded.spans(0), warnings);
     warn_of_crowded_sound(decoded, warnings);
     files.sound = folder / "sound.mp4";
+    retime_sound(decoded_sound, source.sound->passages);
     encode_sound(decoded_sound, source.frames, files.sound, part_of(progress, share, 1), warnings);
     fs::remove(decoded_sound);
   }

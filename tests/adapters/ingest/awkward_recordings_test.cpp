@@ -308,14 +308,20 @@ TEST_F(AwkwardRecordingTest, ADeadChannelGetsTheOthersVoice) {
     expect_in_both_ears({2, 5});
     EXPECT_THAT(warnings, IsEmpty()) << channels;
   }
-  const auto gated = HasSubstr("its sound is all zeros");  // Between the beeps.
-  convert(talk("dies.wav", 12, "-vn -af aeval=val(0)|val(0)*lt(t\\,6):c=stereo"));
-  expect_in_both_ears({2, 5, 8, 11});
-  EXPECT_THAT(warnings, ElementsAre(gated, HasSubstr("one channel alone from 0:06")));
-  // One sound from the left is meant so.
-  convert(talk("wide.wav", 30, "-vn -af aeval=val(0)|val(0)*not(between(t\\,4\\,6)):c=stereo"));
-  EXPECT_EQ(beeps_through("pan=mono|c0=c1").size(), 9);
-  EXPECT_THAT(warnings, ElementsAre(gated));
+  // Pauses of exact zeros, and in WAV, where those may be a hole, of the least hiss.
+  for (const auto& [kind, hiss] : {std::pair("flac", ""), std::pair("wav", "+mod(n\\,2)/3e4")}) {
+    const auto sides = [&, kind = kind, hiss = hiss](int length, const char* right) {
+      convert(talk(fmt::format("sides.{}", kind), length,
+                   fmt::format("-vn -af aeval=val(0){0}|val(0)*{1}{0}:c=stereo", hiss, right)));
+    };
+    sides(12, "lt(t\\,6)");
+    expect_in_both_ears({2, 5, 8, 11});
+    EXPECT_THAT(warnings, ElementsAre(HasSubstr("one channel alone from 0:06"))) << kind;
+    // One sound from the left is meant so.
+    sides(30, "not(between(t\\,4\\,6))");
+    EXPECT_EQ(beeps_through("pan=mono|c0=c1").size(), 9);
+    EXPECT_THAT(warnings, IsEmpty()) << kind;
+  }
 }
 
 TEST_F(AwkwardRecordingTest, AChannelMayDieOverAHundredTimes) {
@@ -325,10 +331,9 @@ TEST_F(AwkwardRecordingTest, AChannelMayDieOverAHundredTimes) {
       make("round.wav",
            "-f lavfi -i aevalsrc='0.5*sin(6000*t)*(between(t,5,5.2)+between(t,11.3,11.5))|"
            "0.5*sin(6000*t)*between(t,11.3,11.5)':s=8000:d=12");
-  convert(make("two.wav", fmt::format("-af aloop={}:96000", kTimes - 1), round));
+  convert(make("two.flac", fmt::format("-af aloop={}:96000", kTimes - 1), round));
   EXPECT_EQ(beeps_through("pan=mono|c0=c1").size(), 2 * kTimes);
-  EXPECT_THAT(warnings,
-              ElementsAre(HasSubstr("its sound is all zeros"), HasSubstr("in 104 more places")));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("in 104 more places")));
 }
 
 TEST_F(AwkwardRecordingTest, PicturesThatShareATimeAreABurstOrAreReported) {

@@ -98,6 +98,17 @@ TEST_F(IngestTest, ProgressCoversEveryStepAndEndsWhenTheLectureIsStored) {
   EXPECT_EQ(shares.back(), 1);
 }
 
+TEST_F(IngestTest, ProgressFollowsThePicturesThoughOtherOutputsAreStillEmpty) {
+  const fs::path late_sound = ordinary("a.mkv", "-af aselect='gte(t,2.5)' -c:a flac ");
+  Warnings warnings;
+  const Source source = survey(late_sound, {}, scratch, warnings);
+  std::set<double> shares;
+  transcode(
+      source, choose_ladder(source, warnings), kKeyInterval, scratch,
+      [&](double done) { shares.insert(done); }, warnings);
+  EXPECT_GE(shares.size(), source.frames);
+}
+
 TEST_F(IngestTest, ALectureJoinsAndLeavesCourses) {
   using ::testing::ElementsAre;
   const fs::path file = make("a.wav", "-f lavfi -i sine=d=1");
