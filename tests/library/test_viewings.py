@@ -1,6 +1,7 @@
 """Teachers' figures and the summaries of viewings, on real clusters. Usage: test_viewings.py CONVOY WEED [TEST...]"""
 
 import csv
+import itertools
 import json
 import os
 import random
@@ -12,6 +13,7 @@ import time
 import unittest
 import urllib.request
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -49,18 +51,25 @@ class InAFolder(unittest.TestCase):
     def on_screens(self) -> Counter[tuple[str, int]]:
         """From the players' raw events, which know nothing of what they report to edges."""
         totals: Counter[tuple[str, int]] = Counter()
-        students: dict[int, set[str]] = defaultdict(set)
+        students = self.watchers()
         for events in self.folder.glob("*.events"):
             last: dict[str, int] = {}
             for event in csv.DictReader(events.read_text().splitlines()):
                 if event["event"] == "shown":
                     frame = int(event["a"])
-                    students[frame // SPAN].add(event["student"])
                     totals["watched", frame // SPAN] += 1
                     totals["rewound", frame // SPAN] += frame + 25 <= last.get(event["student"], 0) + 1
                     last[event["student"]] = frame
             totals.update(("left", frame // SPAN) for frame in last.values())
         return Counter({key: count for key, count in totals.items() if len(students[key[1]]) >= 5})
+
+    def watchers(self) -> dict[int, set[str]]:
+        students: dict[int, set[str]] = defaultdict(set)
+        for events in self.folder.glob("*.events"):
+            for event in csv.DictReader(events.read_text().splitlines()):
+                if event["event"] == "shown":
+                    students[int(event["a"]) // SPAN].add(event["student"])
+        return students
 
     def for_teacher(self) -> Counter[tuple[str, int]]:
         token = self.cluster.run("token", "tom", "--course", "17", "--teacher").stdout.strip()
@@ -102,15 +111,34 @@ class InAFolder(unittest.TestCase):
         shown = self.on_screens()
         self.assertGreater(sum(count for (name, _), count in shown.items() if name == "rewound"), 20)
 
-        # An earlier reading would hold back the last few students of a span.
-        for who, frames in self.frames_shown().items():
-            wait_until(f"all notes on {who}", partial(self.has_noted, who, frames))
-        batches = self.folder / "cluster" / "library" / "viewings" / "new"
-        wait_until("their filing", lambda: not any(batches.glob("[0-9]*")))
+        def read_so_far() -> None:
+            told = self.for_teacher()
+            self.assertEqual([key for key in told if key[0] != "left" and told[key] > 1.02 * shown[key]], [])
+
+        def await_filing(meanwhile: Callable[[], None] = lambda: None) -> None:
+            def look(condition: Callable[[], bool]) -> bool:
+                meanwhile()
+                return condition()
+
+            for who, frames in self.frames_shown().items():
+                wait_until(f"all notes on {who}", partial(look, partial(self.has_noted, who, frames)))
+            batches = self.folder / "cluster" / "library" / "viewings" / "new"
+            wait_until("their filing", partial(look, lambda: not any(batches.glob("[0-9]*"))))
+
+        await_filing(read_so_far)
+        # What a reading has missed of a span is held back until five more students have watched it.
+        before, rounds = self.watchers(), itertools.count()
+        while any(len(students - before[span]) < 5 for span, students in self.watchers().items()):
+            late = [f"late{next(rounds)}" for _ in range(6)]
+            self.assertNotIn("late30", late, "some span is never shown")
+            walk = [(0, "play", 1), *((span, "seek", 5 * span + 1) for span in range(1, 12)), (12, "stop", "")]
+            self.replay([(at, who, action, value) for who in late for at, action, value in walk], 14).communicate()
+        await_filing()
+        in_all = self.on_screens()
 
         def agrees() -> bool:
             told = self.for_teacher()
-            return all(abs(told[key] - shown[key]) <= 0.02 * shown[key] for key in told | shown)
+            return all(abs(told[key] - in_all[key]) <= 0.02 * shown[key] for key in told | in_all)
 
         wait_until("figures within 2% in every span", agrees)
 
