@@ -11,6 +11,9 @@ namespace {
 
 // Time to read a slide. In a short recording, a tenth of its length.
 constexpr double kMomentSeconds = 10;
+constexpr const char* kKeyFields =
+    "frame=width,height,sample_aspect_ratio,color_space,color_transfer,color_primaries:"
+    "frame_side_data=displaymatrix";
 
 // Key frames in a row that are alike.
 struct Stretch {
@@ -39,9 +42,7 @@ std::vector<Stretch> stretches_in(const Source& source) {
   };
   Arguments arguments = key_frames_only();
   append(arguments, {"-threads", std::to_string(source.threads), "-select_streams",
-                     std::to_string(track.stream), "-of", "json", "-show_entries",
-                     "frame=width,height,sample_aspect_ratio,color_space,color_transfer,"
-                     "color_primaries:frame_side_data=displaymatrix"});
+                     std::to_string(track.stream), "-of", "json", "-show_entries", kKeyFields});
   // One frame at a time, as every picture of a day may be a key frame.
   std::string frame;
   ffprobe(source.file, arguments, [&](std::string_view line) {
