@@ -100,6 +100,24 @@ test("a zone with no node up is down, although the others carry on", async () =>
   assert.deepEqual(await page.locator("#zones .check").allInnerTexts(), ["down"]);
 });
 
+test("the last figures stay, dimmed, until every edge has reported", async () => {
+  const json = await nextStatus();
+  json.totals = { ...json.totals, complete: true, viewers: 600 };
+  await page.route("**/v1/admin/status", (route) => route.fulfill({ json }));
+  await page.locator(".figures:not(.stale) #viewers", { hasText: "600" }).waitFor();
+  json.totals = { ...json.totals, complete: false, viewers: 0 };
+  await page.locator(".figures.stale").waitFor();
+  assert.equal(await page.locator("#viewers").innerText(), "600");
+});
+
+test("a sick node's tile gives the cause", async () => {
+  const json = await nextStatus();
+  const edge = json.nodes.find(({ name }) => name === "edge-1")!;
+  Object.assign(edge, { state: "sick", sickness: "stalls" });
+  await page.route("**/v1/admin/status", (route) => route.fulfill({ json }));
+  await page.locator(".tile.sick", { hasText: /edge-1\s*sick \(stalls\)/ }).waitFor();
+});
+
 test("the room that a lost zone leaves is at most the other edges' capacity", async (t) => {
   const zoned = await Cluster.startEdited(
     (settings) =>
