@@ -14,4 +14,5 @@
 | `StoreProcesses`, six restores | No flag | `--without-ledger` | These configs name no etcd, so nothing vouches for the ledger. One of them checks the refusal first |
 | `OldData.ABackupRestoresWhole`, from 0.3.1 on | Wrote a value from before the erasure straight into the new store | Restores it from a backup | **Narrower.** Another store's erasure now has no generation here, so that it can delete no first save. No disk of that store can join this one. The direct write stays wherever it may be the same store |
 | `WentBack.ItDoesSoThoughEveryClockIsNowSlow` | The save since the loss stayed first | Both places are offered, in either order | **Weaker.** A rank is a date, and the device that still plays brings its rank from before every clock went back an hour |
+| `WentBack.OneReplicasRestartCostsNoRevision` | One save after the loss, then the restart | `…NoNewRank`: two saves, then the restart | After a loss the rank is renewed by the first two saves. The restart still costs nothing |
 | `tests/audit/upgrade.py` | From 0.4.0, with all replicas at once | From 0.6.0, one at a time, with a step back and kills during the raise. It also compares each student's whole list | The gate is new |

@@ -227,7 +227,8 @@ TEST(WentBackToAnEarlierRelease, OverSuchAnErasureItGivesWayToWhateverIsSavedOrE
 }
 
 TEST_F(WentBack, OneReplicasRestartCostsNoNewRank) {
-  ASSERT_TRUE(save(second, 50'125));
+  // The first is dated before the answer that shows the loss, so the second renews the rank too.
+  for (const Frame frame : {50'100, 50'125}) ASSERT_TRUE(save(second, frame));
   const auto rank = [&] { return store.read(kAda).record.value().shown().front().rank; };
   const std::uint64_t before = rank();
   store.world.run_for(1s);
