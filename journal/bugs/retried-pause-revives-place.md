@@ -1,14 +1,14 @@
 # After an outage of the store, a paused tab's retry brought back a replaced place
 
-**State:** fixed, but for 0.5.0's pages and edges, and retries after 30 days
-**Cost:** one more write for a save that replaces or pushes out a place, and an entry of 45 bytes for 30 days, also in backups. One more read for a pause whose viewing has no place
+**State:** fixed, but for a retry that comes after 16 later places were left
+**Cost:** a mark of 44 bytes in the record for each place that was left
 
 An independent tester (a model) found it. Three replicas froze for 12 s, and a laptop paused meanwhile. Its save got `no_quorum`, but was stored when they woke. A phone continued from it before the laptop's next retry,
 which then listed the place again, for 9 and 10 of 12 students. In a full list that pushed out an acknowledged place.
 
 **Cause.** The record kept no trace of a place that had left. The edge saw the same save and record if the phone had continued from the laptop's *earlier* place, when dropping the pause would lose all that was played in the outage.
 
-**Fix.** A place leaves its list only once a note of its sequence and frame is stored, under a key of that viewing's own in the same slot. A save that claims nothing and has no place reads its viewing's note first.
+**Fix in 0.6.0.** A place leaves its list only once a note of its sequence and frame is stored, under a key of that viewing's own in the same slot. A save that claims nothing and has no place reads its viewing's note first.
 If the note has its sequence or a later one, or its frame, it is answered as kept and lists nothing. The same frame does count if it is the latest pause, as a new sitting may end where the last did.
 
 A note is a fact, which 0.5.0 stores and expires already, so no format has changed. An edge of 0.5.0 writes and reads no notes, and the bug remains for its viewers until it is upgraded.
@@ -17,5 +17,7 @@ A tab that retries after more than 30 days finds no note, and is listed again.
 **Rejected.** A longer record: replicas and edges of 0.5.0 refuse it, so an upgrade could not roll. A blank place as a tombstone: a full list has no room for one, and that is where a place is lost.
 One list of notes for each record: enough reloads outrun it, and an erasure would have to find it.
 
-**Tests.** `Saving.ARetriedPauseIsListedOnlyIfItsPlaceWasReplacedAtAnotherFrame`, `ARetriedPauseWhosePlaceWasPushedOutPushesOutNoLaterOne` and `APlaceStaysUntilItsNoteIsStored`, which all failed without the fix.
+**Since [rows](../rows.md),** a mark in the record does the note's work, in the save's one write.
+
+**Tests.** `Saving.ARetriedPauseIsListedOnlyIfItsPlaceWasReplacedAtAnotherFrame` and `ARetriedPauseWhosePlaceWasPushedOutPushesOutNoLaterOne`, which both failed without the fix.
 The script and its control exit 0, and so did the script with all replicas of 0.5.0, and with two replicas and one edge of it.
