@@ -48,3 +48,7 @@ The code that is run for a record, in one thread, as the best of 15 timings. A r
 | 40, the fullest | 152, 1,220 | 701, 2,080 | 334, 1,841 |
 
 The bytes of 0.6.0 leave out its notes, of 45 each. A read of the fullest record takes 1.4 µs longer, beside a round trip and a look on disk. The writer has about 70 lines, and the dating and answers in `saves.cpp` about 150.
+
+**The store takes more processor time, which was not the aim.** At 18,000 saves a second for 12 s, five replicas took 10.6 and 10.1 s in 0.6.0, and 13.0 and 14.5 s now, in alternate runs. A third pair gave no result in time.
+The two loads differ a little, as that of 0.6.0 sent whole records and this one sends saves. In a profile, copying memory is the largest part, at 13%, and checking and decoding values about 8%.
+Not tried: checking a value without building its record, and a smaller `Value` in the table of recent ones.
