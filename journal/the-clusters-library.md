@@ -52,10 +52,6 @@ At first a generation made nodes forget every closing, so the command had to fin
 
 Deletions are left out, as putting a lecture back undoes them. The cost in time was not measured with many closings.
 
-## Left
-
-- An ingest into a restored library, while no node answers or has its disk on that machine, can reuse an id.
-- Nodes with no `data` folder forget all this if all stop at once.
-- Before a cluster's first lecture there is no identity, so a bare mount point is not noticed.
+What this left is mended by [the operator's word and a check of descent](the-operator-begins.md).
 
 Only the designs in bold were built.

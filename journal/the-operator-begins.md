@@ -21,3 +21,22 @@ A wrong guess: that the name of the store was all that needed a word. A shard wh
 That now needs the word too, unless the shard is being added and has no keys yet.
 
 In simulations the word is given for good at each start, unless a test says otherwise. So no seed's draws or timing moved.
+
+## The library
+
+| Question | Answer | Why not otherwise |
+|---|---|---|
+| What shows that a folder was begun? | It has `lectures/`, or an identity | An identity alone would refuse the empty libraries that earlier releases of `convoy up` made |
+| Does a bucket need the word? | No | One that is missing answers with an error. And `lectures copy` must find it unnamed, to give it the folder's identity |
+| What does a command do that hears no node and finds no disk? | It refuses, unless told `--not-restored` | It cannot know which ids are taken |
+| How is an old library named? | As a restore into a new identity, in which nodes keep their closings | Taking it for another library would drop them, and the next old backup would open what was hidden |
+
+An unnamed library that `restored` is given may be the cluster's from before its name, or another. It is taken for the first. If that is wrong, some lectures are hidden and named, and none is opened.
+
+## Descent
+
+A description has a `lineage`: one edition, and every closing since. It has been through a closing that is in the list, or not above its first entry.
+One from an earlier release has none, and goes by its number. Its first edit begins the list at that number, so nothing is migrated. When `restored` hides a lecture it begins the list anew, as that shuts out everybody.
+
+The first plan kept one closing for each lecture in the nodes, as before. That fails in the usual order of a restore: a node reads the edited backup as it starts, and its higher closing replaces the true one before anybody compares them.
+So nodes keep a set, and a description must have been through all of it.

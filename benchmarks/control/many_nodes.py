@@ -79,7 +79,7 @@ class Cluster:
         for name in names:
             words = [str(self.convoy), role, f"--name={name}", f"--config={self.config}"]
             words += [f"--listen={self.hosts[name]}:{PORT}"]
-            self.spawn(name, words + [f"--data={name}"] * (role == "store"))
+            self.spawn(name, words + [f"--data={name}"] * (role != "director"))
         if role == "store":
             self.command("positions", "found")
         seconds_until(lambda: all(map(self.is_ready, reversed(names))))

@@ -73,7 +73,7 @@ class Testbed:
         for node, address in addresses.items():
             role = node.split("-")[0]
             lines += [f"[nodes.{node}]", f'role = "{role}"', f'listen = "{address}"']
-            lines += [f'data = "{node}"'] if role == "store" else []
+            lines += [f'data = "{node}"'] if role != "director" else []
         return lines
 
     def wire_up(self) -> None:

@@ -61,7 +61,7 @@ start() {
     case $role in
       load) ;;
       etcd) start_etcd "$name" "$interface" "$port" "$data/$name" ;;
-      store) launch "$name" "$convoy" store --name "$name" --data "$data/$name" ;;
+      store | edge | stream) launch "$name" "$convoy" "$role" --name "$name" --data "$data/$name" ;;
       *) launch "$name" "$convoy" "$role" --name "$name" ;;
     esac
   done < <(own_processes)

@@ -66,7 +66,7 @@ class Cluster:
         os.environ["CONVOY_ETCD_ALLOW_OPEN"] = "true"
         self.environments: dict[str, dict[str, str]] = {}
         self.config.write_text(self.settings())
-        (folder / "library").mkdir()
+        (folder / "library/lectures").mkdir(parents=True)
         create: list[str | Path] = [program, "keys", "create", "--config", self.config]
         subprocess.run(create, check=True, capture_output=True)
         self.keys = (folder / "keys/token.keys").read_text().splitlines()
@@ -94,7 +94,7 @@ class Cluster:
         for role, nodes in self.roles.items():
             for node in nodes:
                 lines += [f"[nodes.{node}]", f'role = "{role}"', f'listen = "{address_of(node)}"']
-                lines += [f'data = "{node}"'] if role == "store" else []
+                lines += [f'data = "{node}"'] if role != "director" else []
                 lines += [f'zone = "{self.zone_of[node]}"'] if self.zone_of else []
         return "\n".join(lines) + "\n"
 

@@ -70,8 +70,9 @@ TEST_F(Operations, ANodeGivenByFlagsAloneJoins) {
   local::PortPool ports(0);
   const int port = ports.take_pair();
   const local::Process extra(
-      {CONVOY_PROGRAM, "stream", "--config", cluster_.config_file(), "--name", "extra", "--listen",
-       fmt::format("127.0.0.1:{}", port), "--admin-listen", fmt::format("127.0.0.1:{}", port + 1)},
+      {CONVOY_PROGRAM, "stream", "--config", cluster_.config_file(), "--name", "extra", "--data",
+       folder_.path() / "extra", "--listen", fmt::format("127.0.0.1:{}", port), "--admin-listen",
+       fmt::format("127.0.0.1:{}", port + 1)},
       cluster_.log_of("extra"));
   wait_until("the edge uses it", [&] { return stat("edge-1", "stream_servers") == 2; });
   EXPECT_THAT(operate({"status"}), testing::HasSubstr("extra"));
@@ -137,7 +138,9 @@ TEST_F(Operations, ANodeThatCannotWorkSaysWhy) {
       {{"edge", "--name", "new", "--listen", "0.0.0.0:7400"}, "give --advertise"},
       {{"edge", "--name", "new", "--listen", "0.0.0.0:7400", "--advertise", taken, "--check"},
        "tls.allow_plain_text"},
-      {{"edge", "--name", "new", "--listen", taken}, taken},
+      {{"edge", "--name", "new", "--listen", taken, "--data", folder_.path() / "new"}, taken},
+      {{"edge", "--name", "new", "--listen", taken}, "give --data"},
+      {{"stream", "--name", "new", "--listen", taken}, "give --data"},
       {{"store", "--name", "new", "--listen", taken}, "give --data"}};
   for (auto [arguments, message] : mistakes) {
     arguments.insert(arguments.end(), {"--config", cluster_.config_file()});
@@ -175,6 +178,8 @@ TEST_F(Operations, ACheckRefusesBadKeysCertificatesAndPoliciesAsAStartDoes) {
     std::vector<std::string> arguments{role,
                                        "--name",
                                        "new",
+                                       "--data",
+                                       folder_.path() / "new",
                                        "--listen",
                                        address(),
                                        "--config",

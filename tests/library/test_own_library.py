@@ -7,7 +7,9 @@ import shutil
 import socket
 import subprocess
 import sys
+import tempfile
 import unittest
+from pathlib import Path
 from unittest import mock
 
 import test_studio
@@ -38,7 +40,7 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         """Returns the node, once it has heard the cluster, and its answer to /readyz."""
         port, admin = free_ports(2)
         command = [test_studio.CONVOY, role, "--config", self.cluster.config, "--name", f"stray-{port}"]
-        command += ["--listen", f"127.0.0.1:{port}", "--admin-listen", f"127.0.0.1:{admin}"]
+        command += ["--listen", f"127.0.0.1:{port}", "--admin-listen", f"127.0.0.1:{admin}", "--data", self.folder / f"stray-{port}"]
         library = {"CONVOY_LIBRARY_FOLDER": str(folder), "CONVOY_LIBRARY_BUCKET": "", "CONVOY_LIBRARY_BUCKET_KEY": ""}
         node = subprocess.Popen(command, env={**os.environ, **library}, stderr=subprocess.DEVNULL)
         node.port = port
@@ -124,16 +126,17 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
             self.skipTest("this user may not mount")
         settings = self.cluster.folder / "packaged.toml"
 
-        def ingest(text, **variables):
+        def ingest(text, *flags, **variables):
             settings.write_text(text)
-            command = [*launcher, test_studio.CONVOY, "ingest", self.folder / "recording", "--config", settings]
+            command = [*launcher, test_studio.CONVOY, "ingest", self.folder / "recording", "--config", settings, *flags]
             return int(subprocess.check_output(command, env={**os.environ, **self.cluster.near, **variables}))
 
         packaged = re.sub(r"(?m)^data = .*(edge|stream)-.*$", "", self.cluster.config.read_text())
         self.assertGreater(ingest(packaged), lost)
         # Another cluster on the machine, whose nodes have the same names, is not held to them.
         another = {"CONVOY_LIBRARY_FOLDER": str(self.folder / "another"), "CONVOY_LIBRARY_BUCKET": "", "CONVOY_LIBRARY_BUCKET_KEY": ""}
-        self.assertLess(ingest(packaged.replace("127.0.0.1", "127.0.0.2"), **another), lost)
+        (self.folder / "another/lectures").mkdir(parents=True)
+        self.assertLess(ingest(packaged.replace("127.0.0.1", "127.0.0.2"), "--not-restored", **another), lost)
 
     def test_a_backup_that_lacks_its_identity_opens_nothing(self):
         lecture = self.lecture()
@@ -178,15 +181,16 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.assertNotIn(f"Lecture {lecture},", self.cluster.run("lectures", "restored").stderr)
         self.await_status(self.student, lecture, 200)
 
-    def test_known_bug_a_closing_in_a_backup_opens_what_was_hidden_since(self):
-        """journal/bugs/edited-backup-opens-hidden.md"""
+    def test_a_closing_in_a_backup_opens_nothing_that_was_hidden_since(self):
         lecture = self.ingest("--course", "other")
         backup = self.back_up()
         self.cluster.run("lectures", "edit", lecture, "--release", LATER)
         self.cluster.run("lectures", "edit", lecture, "--remove-course", "other", "--media", backup)
         self.put_back(backup)
-        self.cluster.run("lectures", "restored")
-        self.await_status(self.student, lecture, 200)
+        self.await_status(self.teacher, lecture, 503)
+        self.assertIn(f"Lecture {lecture},", self.cluster.run("lectures", "restored").stderr)
+        self.await_status(self.teacher, lecture, 200)
+        self.assertEqual(self.watch(self.student, lecture).status, 403)
 
     def test_a_deleted_lecture_that_is_back_is_named_after_earlier_generations(self):
         deleted = [self.ingest(), self.ingest()]
@@ -229,15 +233,32 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.send(upload, 0, self.video)
         self.await_status(self.student, self.outcome(upload)["lecture"], 200)
 
-    def test_known_bug_an_id_is_used_again_where_no_node_answers_or_has_its_disk(self):
-        """journal/bugs/K20-restore-while-down-reuses-id.md"""
+    def test_nothing_is_written_where_no_node_answers_or_has_its_disk(self):
         lost = self.lecture()
         elsewhere = self.folder / "elsewhere"
         shutil.copytree(self.back_up(), elsewhere, ignore=shutil.ignore_patterns(str(lost)))
         (elsewhere / f"ids/{lost - 1}").mkdir(parents=True, exist_ok=True)
         settings = self.cluster.folder / "elsewhere.toml"
         settings.write_text(f'version = 1\nkeys.folder = "keys"\nlibrary.folder = "{elsewhere}"\ncluster.directors = ["127.0.0.1:9"]\n')
-        self.assertEqual(self.ingest("--config", settings), lost)
+        refused = self.cluster.run("ingest", self.folder / "recording", "--config", settings, check=False)
+        self.assertEqual((refused.returncode, "--not-restored" in refused.stderr), (2, True), refused.stderr)
+        self.assertFalse((elsewhere / f"ids/{lost}").exists())
+        self.assertEqual(self.ingest("--config", settings, "--not-restored"), lost)
+
+    def test_only_the_operator_begins_a_library(self):
+        self.ingest()
+        bare = self.folder / "unmounted"
+        bare.mkdir()
+        with mock.patch.dict(self.cluster.near, CONVOY_LIBRARY_FOLDER=str(bare), CONVOY_LIBRARY_BUCKET="", CONVOY_LIBRARY_BUCKET_KEY=""):
+            ingest = lambda: self.cluster.run("ingest", self.folder / "recording", check=False)
+            wait_until("the cluster to know its library", lambda: "not this cluster's" in ingest().stderr)
+            self.assertIn("may only not be mounted", self.cluster.run("lectures", "begin", check=False).stderr)
+            settings = self.cluster.folder / "new.toml"
+            settings.write_text('version = 1\nkeys.folder = "keys"\n')
+            self.assertIn("lectures begin", self.cluster.run("ingest", self.folder / "recording", "--config", settings, check=False).stderr)
+            for _ in range(2):
+                self.cluster.run("lectures", "begin", "--config", settings)
+            self.assertEqual(self.ingest("--config", settings), 100000)
 
     def test_a_second_restore_of_an_older_backup_opens_nothing(self):
         lecture = self.lecture()
@@ -393,14 +414,36 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.assertEqual([(each["owner"], bool(each["release"])) for each in taken], [("later", True)])
 
 
+class AnOldLibrary(unittest.TestCase):
+    def test_an_old_library_is_named_and_its_unnamed_backup_opens_nothing(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        old = Path(__file__).parent.parent / "adapters/media/format-2"
+        cluster = test_studio.InAFolder.make_cluster.__func__(self)
+        library = shutil.copytree(old, cluster.folder / "library")
+        self.addCleanup(cluster.stop)
+        cluster.start()
+        cluster.run("lectures", "edit", 100000, "--release", LATER)
+        self.assertNotIn("Lecture 100000", cluster.run("lectures", "begin").stderr)
+        name = (library / "identity").read_text()
+        self.assertIn("already", cluster.run("lectures", "begin").stderr)
+        cluster.stop()
+        shutil.rmtree(library)
+        shutil.copytree(old, library)
+        cluster.start()
+        self.assertIn("not this cluster's library", cluster.run("lectures", "begin", check=False).stderr)
+        self.assertIn("Lecture 100000", cluster.run("lectures", "restored").stderr)
+        self.assertEqual((library / "identity").read_text(), name)
+        self.assertTrue(cluster.json("lectures")["lectures"][0]["release"])
+
+
 class InABucket(InAFolder):
     make_cluster = vars(test_studio.InABucket)["make_cluster"]
     test_three_runs_after_a_restore_open_nothing_at_an_edge_with_an_old_copy = None  # Only folders have copies.
     test_a_restore_opens_nothing_after_any_number_of_closings = None  # It copies folders.
-    test_known_bug_an_id_is_used_again_where_no_node_answers_or_has_its_disk = None
+    test_nothing_is_written_where_no_node_answers_or_has_its_disk = None
     test_a_backup_that_lacks_its_identity_opens_nothing = None  # A bucket's log has it too.
     test_an_edit_of_a_backup_opens_nothing_that_was_hidden_since = None  # Only a folder can be edited apart.
-    test_known_bug_a_closing_in_a_backup_opens_what_was_hidden_since = None
+    test_a_closing_in_a_backup_opens_nothing_that_was_hidden_since = None
 
     def back_up(self):
         backup = self.folder / self.course

@@ -4,6 +4,7 @@ import csv
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -129,6 +130,35 @@ class InAFolder(unittest.TestCase):
         self.assertEqual(self.for_teacher()["watched", 6], 0)
         file_viewings_of("flo")
         self.assertGreater(self.for_teacher()["watched", 6], 0)
+
+    def test_a_restore_brings_no_erased_student_back(self) -> None:
+        library = self.folder / "cluster/library"
+        self.replay([row for who in ("ada", "bea") for row in ((0, who, "play", 30), (4, who, "stop", ""))], 7).communicate()
+        for who, frames in self.frames_shown().items():
+            if who in ("ada", "bea"):
+                wait_until(f"all notes on {who}", partial(self.has_noted, who, frames))
+        self.cluster.stop()
+        backup = shutil.copytree(library, self.folder / "backup")
+        self.cluster.start()
+        self.cluster.run("positions", "erase", "ada")
+        self.cluster.stop()
+        shutil.rmtree(library)
+        backup.rename(library)
+        self.cluster.start()
+        self.assertEqual(len(self.viewings("ada")), 1)
+        self.cluster.run("lectures", "restored")
+        self.assertEqual([len(self.viewings(who)) for who in ("ada", "bea")], [0, 1])
+
+        # A viewing within a second of the erasure counts as erased.
+        noted = self.folder / "cluster/erasures.ledger.viewings"
+        wait_until("a later second", lambda: time.time() > int(noted.read_text().split()[0]) + 3)
+        self.replay([(0, "ada", "play", 0)], 3).communicate()
+        wait_until("her next viewing", lambda: self.viewings("ada"))
+        self.cluster.run("lectures", "restored")
+        self.assertTrue(self.viewings("ada"))
+        noted.write_text(noted.read_text()[:-3])
+        told = self.cluster.run("lectures", "restored", check=False)
+        self.assertEqual((told.returncode, "is damaged" in told.stderr), (1, True), told.stderr)
 
     def test_support_sees_who_had_no_frame_until_they_are_erased(self) -> None:
         watching = self.replay([(0, "ada", "play", 0)], 300)

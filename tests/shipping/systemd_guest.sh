@@ -27,11 +27,12 @@ echo "Keys and a first lecture that root makes do not lock the user out."
 umask 077
 convoy keys create >/dev/null
 ffmpeg -loglevel error -f lavfi -i color=s=128x72 -f lavfi -i sine -t 2 /root/private.mp4
-convoy ingest /root/private.mp4
+convoy lectures begin
+convoy ingest --not-restored /root/private.mp4
 install -m 644 /root/private.mp4 /srv/public.mp4
 umask 022
-sudo -u convoy convoy ingest /srv/public.mp4
-sudo -u convoy convoy lectures remove 100000
+sudo -u convoy convoy ingest --not-restored /srv/public.mp4
+sudo -u convoy convoy lectures remove --not-restored 100000
 
 echo "Nodes start while etcd waits for a quorum."
 sed -i 's|/var/lib/convoy/store-3|/srv/positions/store-3|; s|127.0.0.1:7400|127.0.0.1:443|' \

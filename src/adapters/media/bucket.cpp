@@ -86,6 +86,7 @@ void check_files(const MediaFolder& folder, const Lecture& lecture) {
 // All but its history.
 std::string content_of(Lecture lecture) {
   lecture.edits.clear();
+  lecture.lineage.clear();
   lecture.edition = {};
   lecture.revision = 0;
   return encode(lecture);
@@ -406,7 +407,7 @@ LectureId Bucket::publish(const Draft& draft, const Lecture& lecture) const {
   Lecture numbered = lecture;
   if (numbered.id == 0) numbered.id = claim_id();
   const auto first = [&](EditionNumber generation) {
-    numbered.follow(lecture, generation);
+    numbered.begin(generation);
     return numbered;
   };
   // If the answer was lost, the description there may be this one after an edit.
@@ -512,6 +513,11 @@ void Bucket::clear_away(LectureId id) const {
         "is left of it",
         id, error.what());
   }
+}
+
+void Bucket::write_identity(LibraryId identity) const {
+  writer_.put(kIdentityKey, std::to_string(identity));
+  change_log([&](ChangeLog& log) { log.library = identity; });
 }
 
 void Bucket::write_generation(EditionNumber generation, LectureId taken) const {

@@ -29,6 +29,7 @@ class Bucket : public Storage {
   std::string read(LectureId id, const std::string& file) const override;
   std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                    std::size_t size) const override;
+  void write_identity(LibraryId identity) const override;
   LectureId claim_id() const override;
   LectureId publish(const Draft& draft, const Lecture& lecture) const override;
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;

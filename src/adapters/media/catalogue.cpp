@@ -33,12 +33,6 @@ std::shared_ptr<const Lecture> from_summary(const Storage::Summary& summary, Lec
   }
 }
 
-// Release 0.4.0 may have edited it so often that `edits` no longer shows a known number.
-bool may_follow(const Lecture& unplaced, const Lecture& held) {
-  return unplaced.edition.number == 0 && unplaced.edits.size() == kEditsKept &&
-         !held.edits_since(unplaced.edits.back());
-}
-
 std::string name_some(const std::set<LectureId>& ids) {
   return fmt::format("lecture {}{}", *ids.begin(),
                      ids.size() > 1 ? fmt::format(" and of {} more", ids.size() - 1) : "");
@@ -90,7 +84,8 @@ void CatalogueScanner::keep_to(LibraryId library) {
   if (before == 0 || before == library) return;
   latest_ = std::make_shared<const Catalogue>();
   entries_.clear();
-  known_ = {};
+  known_ = {.closings = told_ && before == kUnnamedLibrary ? std::move(known_.closings)
+                                                           : decltype(known_.closings)()};
   suspected_.clear();
   mark_.reset();
   listed_ = false;
@@ -321,13 +316,10 @@ void CatalogueScanner::take_description(Entry& entry, std::shared_ptr<const Lect
   entry.stamp = stamp;
   entry.outdated = entry.unlisted = false;
   note(entry, lecture->edition);
-  const EditionNumber place = place_of(*lecture, entry.newest);
+  const EditionNumber place = lecture->precedes(generation_) ? 0 : lecture->edition.number;
   const bool goes_back = place < entry.place || (entry.newest.removed && !lecture->edition.removed);
   entry.behind = goes_back || place < entry.newest.number;
-  if (goes_back) {
-    if (entry.lecture && may_follow(*lecture, *entry.lecture)) entry.lecture = nullptr;
-    return;
-  }
+  if (goes_back) return;
   entry.place = place;
   entry.removed = lecture->edition.removed;
   if (!same) entry.lecture = entry.removed ? nullptr : std::move(lecture);
@@ -352,15 +344,6 @@ void CatalogueScanner::take_absence(Entry& entry, std::optional<EditionNumber> r
   if (!entry.behind || entry.unlisted) entry.lecture = nullptr;
 }
 
-// An edit by release 0.4.0 drops the edition, but keeps `edits`.
-EditionNumber CatalogueScanner::place_of(const Lecture& lecture, const Edition& newest) const {
-  if (const EditionNumber own = lecture.edition.number) return own < generation_ ? 0 : own;
-  for (const EditionNumber known : {newest.number, newest.closed}) {
-    if (const auto later = lecture.edits_since(known)) return known + *later + 1;
-  }
-  return 0;
-}
-
 void CatalogueScanner::publish(std::optional<std::string> trouble) {
   // A start is over only once a scan has gone well.
   const bool listed = latest_->listed || (listed_ && !trouble);
@@ -372,10 +355,11 @@ void CatalogueScanner::publish(std::optional<std::string> trouble) {
   Editions editions{.generation = generation_,
                     .library = library_,
                     .highest_lecture = highest_lecture_,
-                    .closings = known_.closings};
+                    .closings = known_.closings,
+                    .removals = known_.removals};
   for (const auto& [id, entry] : entries_) {
     editions.lectures.emplace_hint(editions.lectures.end(), id, entry.newest);
-    const bool reopened = entry.lecture && entry.lecture->precedes(known_.closing_of(id));
+    const bool reopened = entry.lecture && entry.lecture->reopens(known_);
     if (entry.behind || reopened) catalogue.behind.insert(id);
     if (entry.removed || !listed) continue;
     if (entry.outdated || !entry.lecture || entry.replaced() ||

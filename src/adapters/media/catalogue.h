@@ -33,7 +33,7 @@ struct Catalogue {
 //
 // The mark and listings only note which lectures must be read, and a note stays until a read has
 // answered it. A read may give any old description, so their editions decide: the scanner takes
-// none below one that it has had, and serves none below the last closing that it knows of.
+// none below one that it has had, and serves none that lacks a closing that it knows of.
 class CatalogueScanner {
  public:
   // A node that does not decide who may watch has no need to heed closings. It still serves no
@@ -68,7 +68,7 @@ class CatalogueScanner {
     bool removed = false;
 
     bool lacks_newest() const { return !removed && (!lecture || place < newest.number); }
-    // Requires a lecture. An edit by release 0.4.0 may be newer than the newest edition.
+    // Requires a lecture.
     bool replaced() const { return place < newest.number && newest.rules_out(lecture->cut()); }
     bool operator==(const Entry&) const = default;
   };
@@ -94,7 +94,6 @@ class CatalogueScanner {
   void take_absence(Entry& entry, std::optional<EditionNumber> removal) const;
   // True if that is news.
   bool note(Entry& entry, const Edition& edition) const;
-  EditionNumber place_of(const Lecture& lecture, const Edition& newest) const;
   void publish(std::optional<std::string> trouble);
 
   const Storage& storage_;
@@ -102,7 +101,7 @@ class CatalogueScanner {
   DescriptionReader reader_{storage_};
   std::shared_ptr<const Catalogue> latest_ = std::make_shared<const Catalogue>();
   std::map<LectureId, Entry> entries_;
-  Editions known_;  // Only its closings are kept.
+  Editions known_;  // Only its generation, closings and removals are kept.
   bool listed_ = false;
   bool touched_ = false;   // The entries may differ from `latest_`.
   bool settled_ = false;   // No entry was outdated, and none has changed since.

@@ -10,7 +10,6 @@
 #include <random>
 
 #include "adapters/media/edition_json.h"
-#include "adapters/media/sound_rendition.h"
 
 namespace convoy::media {
 
@@ -29,7 +28,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, courses, release
                                                 captions, chapters, sources, former_courses, edits,
                                                 edition, owner, listings, trim, trim_moved_by,
                                                 original, downloads, copies, binned, revision,
-                                                library)
+                                                library, lineage)
 
 namespace {
 
@@ -48,7 +47,7 @@ struct ListField {
 };
 constexpr std::array<ListField, 2> kListFields{{{"course", "courses"}, {"origin", "sources"}}};
 
-// Release 0.4.0 would take the sound alone for the smallest picture, so it is stored apart.
+// Releases 0.5.0 and 0.6.0 stored that rendition apart.
 constexpr const char* kSoundAlone = "sound_alone";
 
 json fields_of(const Lecture& lecture) {
@@ -56,11 +55,6 @@ json fields_of(const Lecture& lecture) {
   if (lecture.library == 0) fields.erase("library");
   if (lecture.copies.file.empty()) fields.erase("copies");
   if (!lecture.trimmed() || lecture.trim_moved_by == 0) fields.erase("trim_moved_by");
-  if (const auto sound_alone = sound_rendition(lecture.recording)) {
-    json& recording = fields["recording"];
-    recording[kSoundAlone] = recording["renditions"][*sound_alone];
-    recording["renditions"].erase(*sound_alone);
-  }
   return fields;
 }
 
@@ -129,19 +123,12 @@ bool shuts_out(const Lecture& before, const Lecture& after) {
          (before.downloads && !after.downloads);
 }
 
-// Release 0.4.0 passes over fields that it does not know, and drops them when it edits.
-int format_for(const Lecture& lecture) {
-  const bool decided = !lecture.owner.empty() || !lecture.listings.empty() || lecture.trimmed() ||
-                       !lecture.original.empty() || lecture.downloads || lecture.binned != 0;
-  return decided ? kFormatVersion : 2;
-}
-
 }  // namespace
 
 EditionNumber number_after(EditionNumber number) {
   using std::chrono::nanoseconds;
   const nanoseconds clock = std::chrono::system_clock::now().time_since_epoch();
-  // The step tells writers apart who race, and leaves room for edits that are not numbered.
+  // The step tells writers apart who race.
   std::random_device random;
   return std::max<EditionNumber>(number, clock.count()) +
          std::uniform_int_distribution<EditionNumber>(kEditsKept, 1 << 24)(random);
@@ -212,6 +199,11 @@ bool Lecture::in_course(const std::string& course) const {
   return std::ranges::find(courses, course) != courses.end();
 }
 
+void Lecture::begin(EditionNumber generation) {
+  follow(Lecture(*this), generation);
+  lineage = {edition.number};
+}
+
 void Lecture::follow(const Lecture& before, EditionNumber generation) {
   const EditionNumber number =
       number_after(std::max({before.edition.number, edition.number, generation}));
@@ -219,6 +211,8 @@ void Lecture::follow(const Lecture& before, EditionNumber generation) {
   edition.merge(
       {.number = number, .closed = shuts_out(before, *this) ? number : 0, .recording = cut()},
       generation);
+  if (lineage.empty()) lineage = {before.edition.number};
+  if (edition.closed == number) lineage.push_back(number);
   if (copies.file == before.copies.file) revision = number;
   edits.push_back(static_cast<std::uint32_t>(number));
   if (edits.size() > kEditsKept) edits.erase(edits.begin());
@@ -235,10 +229,14 @@ std::optional<std::size_t> Lecture::edits_since(EditionNumber number) const {
   return edit - edits.rbegin();
 }
 
-// Release 0.4.0 drops the number, and may have edited so often that `edits` shows none.
-bool Lecture::precedes(EditionNumber number) const {
-  if (edition.number != 0) return edition.number < number;
-  return number != 0 && !edits_since(number) && edits.size() < kEditsKept;
+bool Lecture::lacks(EditionNumber closing) const {
+  if (lineage.empty()) return precedes(closing);
+  return closing > lineage.front() && std::ranges::find(lineage, closing) == lineage.end();
+}
+
+bool Lecture::lacks_a_closing_in(const Editions& known) const {
+  return std::ranges::any_of(known.closings_of(id),
+                             [this](EditionNumber closing) { return lacks(closing); });
 }
 
 LectureInfo Lecture::info(Rendition rendition) const {
@@ -280,7 +278,7 @@ std::set<std::string> Lecture::files() const {
 std::string encode(const Lecture& lecture) {
   const json fields = fields_of(lecture);
   const json file{
-      {"format", format_for(lecture)}, {"lecture", fields}, {"checksum", checksum(fields.dump())}};
+      {"format", kFormatVersion}, {"lecture", fields}, {"checksum", checksum(fields.dump())}};
   return file.dump(2) + '\n';
 }
 

@@ -99,12 +99,14 @@ struct Lecture {
   // The low bits of its latest numbers, by which a writer can tell that its edit was stored.
   std::vector<std::uint32_t> edits;
   Edition edition;  // Release 0.4.0 and those before it write none.
+  // An edition that it descends from, and then each of its closings since, in any generation. Empty
+  // if a release up to 0.6.0 wrote it.
+  std::vector<EditionNumber> lineage;
   // The number of its latest edition that somebody decided on, as nobody does on new copies.
   EditionNumber revision = 0;
   // Of the folder that it was published in, for a copy that lacks `identity`. 0 if that has none.
   LibraryId library = 0;
 
-  // A description with any of these is of format 3, which release 0.4.0 neither serves nor edits.
   std::string owner;                        // Read it through owning_course().
   std::map<std::string, Listing> listings;  // By course. Read them through listing_in().
   Trim trim;                                // Empty for none. Read it through bounds().
@@ -139,6 +141,8 @@ struct Lecture {
   // Students may download it now.
   bool has_copies() const;
   bool in_course(const std::string& course) const;
+  // Numbers it as a lecture's first description, in a library of that generation.
+  void begin(EditionNumber generation);
   // Numbers it as the description that replaces `before`, in a library of that generation. An edit
   // may have raised its number, and the new one is above that too.
   void follow(const Lecture& before, EditionNumber generation);
@@ -147,7 +151,16 @@ struct Lecture {
   // How many edits came after the one with that number. Nothing if `edits` does not show that one.
   std::optional<std::size_t> edits_since(EditionNumber number) const;
   // Whether it is from before the edition with that number.
-  bool precedes(EditionNumber number) const;
+  bool precedes(EditionNumber number) const { return edition.number < number; }
+  // Whether it has not been through that closing: it is older, or an edit of an older one. False
+  // for 0.
+  bool lacks(EditionNumber closing) const;
+  // The same for any of its closings that are known. Its removal does not count.
+  bool lacks_a_closing_in(const Editions& known) const;
+  // That, or it is known to have been removed since.
+  bool reopens(const Editions& known) const {
+    return lacks_a_closing_in(known) || lacks(known.removal_of(id));
+  }
   LectureInfo info(Rendition rendition = kStandardRendition) const;
   std::set<std::string> files() const;
 };

@@ -100,6 +100,12 @@ void MediaFolder::name_if_new() const {
   sync_to_disk(local_folder());
 }
 
+void MediaFolder::write_identity(LibraryId identity) const {
+  write_if(*this, local_folder() / kIdentityFile, text_of(identity), [] { return true; });
+  create();
+  sync_to_disk(local_folder());
+}
+
 Storage::Changes MediaFolder::changed_between(const std::optional<std::string>& earlier,
                                               const std::string& later) const {
   return {.complete = earlier == later, .editions = {.generation = generation()}};
@@ -159,7 +165,7 @@ LectureId MediaFolder::publish(const Draft& draft, const Lecture& lecture) const
   name_if_new();
   Lecture first = lecture;
   first.library = number_in(local_folder() / kIdentityFile);
-  first.follow(lecture, generation());
+  first.begin(generation());
   write_file(whole / kDescriptionFile, encode(first));
   for (const auto& file : fs::directory_iterator(whole)) sync_to_disk(file);
   sync_to_disk(whole);

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <charconv>
 #include <random>
@@ -16,7 +15,7 @@ fs::path drafts_lock(const Storage& storage) {
   storage.require_own();
   const fs::path& root = storage.local_folder();
   fs::create_directories(root / "drafts");
-  return root / "drafts.lock";
+  return root / "drafts.users.lock";
 }
 
 }  // namespace
@@ -35,17 +34,12 @@ ForeignLibrary::ForeignLibrary(const std::string& storage, LibraryId found)
           kForeignLibraryObstacle, storage,
           found == 0 ? "is empty, and may not be mounted" : "has another `identity`")) {}
 
-Storage::Draft::Draft(const Storage& storage)
-    : writers_lock_(drafts_lock(storage), O_RDWR | O_CREAT),
-      users_(storage.local_folder() / "drafts.users.lock", O_RDWR | O_CREAT) {
+Storage::Draft::Draft(const Storage& storage) : users_(drafts_lock(storage), O_RDWR | O_CREAT) {
   const fs::path drafts = storage.local_folder() / "drafts";
   // Every live writer has marked that file, so whatever the only one has found is abandoned.
-  // Writers of release 0.5.0 know only the other lock. Nobody here waits for it.
   users_.mark_in_use();
   std::vector<fs::path> abandoned(fs::directory_iterator(drafts), fs::directory_iterator{});
-  if (!abandoned.empty() && (users_.used_by_others() || !writers_lock_.lock(LOCK_EX | LOCK_NB)))
-    abandoned.clear();
-  writers_lock_.lock(LOCK_SH | LOCK_NB);
+  if (!abandoned.empty() && users_.used_by_others()) abandoned.clear();
   std::error_code left_for_the_next_writer;
   for (const fs::path& each : abandoned) fs::remove_all(each, left_for_the_next_writer);
   std::random_device random;
@@ -82,7 +76,14 @@ void Storage::require_own() const {
   LibraryId clusters = cluster_->library();
   if (!is(clusters)) {
     clusters = cluster_->ask().library;
-    if (clusters == 0) return;
+    if (clusters == 0) {
+      // A bucket that is missing gives an error, but a folder looks like a new one.
+      if (remote() || fs::exists(local_folder_ / "lectures") || read_own() != 0) return;
+      throw std::runtime_error(
+          fmt::format("{}: {} is empty, and may not be mounted; to begin a library there, run "
+                      "`convoy lectures begin`",
+                      kNoLibraryObstacle, name()));
+    }
     // A bucket that has lost its log may have lectures and no identity.
     const LibraryId own = read_own();
     if (own != clusters && (own != 0 || stamps().empty())) throw ForeignLibrary(name(), own);
@@ -107,8 +108,8 @@ bool Storage::lost_a_closed_lecture_above(LectureId id) const {
   for (const auto& [each, number] : known.closings) {
     if (each > id) closed.insert(each);
   }
-  for (const auto& [each, edition] : known.lectures) {
-    if (each > id && edition.removed) closed.insert(each);
+  for (const auto& [each, number] : known.removals) {
+    if (each > id) closed.insert(each);
   }
   if (closed.empty()) return false;
   // In this order, as a removal writes its note first.
@@ -118,7 +119,11 @@ bool Storage::lost_a_closed_lecture_above(LectureId id) const {
 }
 
 bool Storage::is_behind(const Lecture& lecture, const Editions& known, EditionNumber generation) {
-  if (lecture.precedes(known.closing_of(lecture.id))) return true;
+  if (lecture.lacks_a_closing_in(known)) return true;
+  if (const EditionNumber removal = known.removal_of(lecture.id);
+      removal >= generation && !lecture.edition.removed && lecture.lacks(removal)) {
+    return true;
+  }
   const auto newest = known.lectures.find(lecture.id);
   return newest != known.lectures.end() && newest->second.number >= generation &&
          lecture.precedes(newest->second.number);

@@ -37,9 +37,6 @@ class Overtaken : public std::runtime_error {
       : std::runtime_error("lecture " + std::to_string(id) + " has changed meanwhile") {}
 };
 
-// Of every library that releases up to 0.5.0 began.
-inline constexpr LibraryId kUnnamedLibrary = 1;
-
 // It is another cluster's, or empty where the cluster's has lectures.
 class ForeignLibrary : public std::runtime_error {
  public:
@@ -73,7 +70,6 @@ class Storage {
     const std::filesystem::path& path() const { return path_; }
 
    private:
-    File writers_lock_;
     File users_;
     std::filesystem::path path_;
   };
@@ -105,7 +101,7 @@ class Storage {
   virtual bool remote() const { return false; }
   // Changes when stamps() does, and is much cheaper. Empty if nothing was ever stored.
   virtual std::string change_mark() const = 0;
-  // By that result of change_mark(). It is given with the first id, and never changes.
+  // By that result of change_mark(). It is given with the first id at the latest.
   virtual LibraryId identity(const std::string& mark) const = 0;
   virtual Changes changed_between(const std::optional<std::string>& earlier,
                                   const std::string& later) const = 0;
@@ -136,6 +132,9 @@ class Storage {
   virtual std::string read(LectureId id, const std::string& file, std::uint64_t offset,
                            std::size_t size) const = 0;
 
+  static LibraryId new_identity();
+  // Only on the operator's word: begins an empty library, or names an unnamed one.
+  virtual void write_identity(LibraryId identity) const = 0;
   // An id that no lecture has ever had, and that nobody else will get.
   virtual LectureId claim_id() const = 0;
   // Makes the draft's files durable, then visible, under the lecture's id or, if that is 0, a new
@@ -154,7 +153,8 @@ class Storage {
   // From now on it writes only to that cluster's library, gives out none of its ids, and edits no
   // description that the cluster knows to be old. Call it before the storage is shared.
   void heed(std::shared_ptr<ClusterKnowledge> cluster) { cluster_ = std::move(cluster); }
-  // Throws unless this is the library of the cluster that it heeds, if any. Every Draft asks.
+  // Throws unless this is the library of the cluster that it heeds, if any, and is no bare folder.
+  // Every Draft asks.
   void require_own() const;
   // The highest id that the cluster knows to be given out. 0 if it heeds none.
   LectureId clusters_last_lecture() const { return ask_cluster().last_lecture(); }
@@ -168,7 +168,6 @@ class Storage {
  protected:
   explicit Storage(std::filesystem::path local_folder) : local_folder_(std::move(local_folder)) {}
 
-  static LibraryId new_identity();
   // A lower generation than the stored one is left out.
   virtual void write_generation(EditionNumber generation, LectureId taken) const = 0;
   // Empty if it heeds no cluster. Throws as require_own() does.

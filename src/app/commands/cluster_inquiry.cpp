@@ -57,8 +57,8 @@ bool shares_a_node(const ClusterMap& map, const Config& config) {
 }
 
 // What those of the nodes whose disks are on this machine knew when they stopped.
-Editions remembered_here(const Config& config) {
-  Editions known;
+std::optional<Editions> remembered_here(const Config& config) {
+  std::optional<Editions> known;
   for (const auto& [name, node] : config.nodes) {
     const std::filesystem::path folder =
         node.data.empty() ? std::filesystem::path(kFoldersOfUnits) / name : node.data;
@@ -69,7 +69,8 @@ Editions remembered_here(const Config& config) {
     }
     const MemberMemory memory = MemberMemory::decode(read_file(file));
     // A unit of that name may be another cluster's.
-    if (!node.data.empty() || shares_a_node(memory.map, config)) known.merge(memory.editions);
+    if (node.data.empty() && !shares_a_node(memory.map, config)) continue;
+    (known ? *known : known.emplace()).merge(memory.editions);
   }
   return known;
 }
@@ -92,7 +93,7 @@ Editions ClusterInquiry::ask() {
   if (const Time began = net::EventLoop::now(); began >= rest_until_) {
     try {
       auto known = ask_for_editions(config_);
-      if (!known && unheard_ == Unheard::kGoOn) known = remembered_here(config_);
+      if (!known && unheard_ != Unheard::kRefuse) known = remembered_here(config_);
       if (known) {
         // A director that has just started may know less than the last.
         if (heard_) known->merge(*heard_);
@@ -100,7 +101,7 @@ Editions ClusterInquiry::ask() {
         heard_ = std::move(known);
       }
       if (const Time now = net::EventLoop::now();
-          now - began >= EditionInquiry::kPatience && heard_)
+          now - began >= EditionInquiry::kPatience && (heard_ || unheard_ == Unheard::kGoOn))
         rest_until_ = now + kRestAfterSilence;
     } catch (const std::exception& error) {
       if (unheard_ == Unheard::kRefuse) throw;
@@ -110,6 +111,11 @@ Editions ClusterInquiry::ask() {
   }
   if (!heard_ && unheard_ == Unheard::kRefuse)
     throw std::runtime_error("waiting to hear which library is the cluster's");
+  if (!heard_ && unheard_ == Unheard::kGoByDisks) {
+    throw std::runtime_error(
+        "no node answers or has its data folder here, and only they know of lectures that a "
+        "restore has lost. Start the cluster, or pass --not-restored if the library is no backup");
+  }
   return heard_.value_or(Editions());
 }
 

@@ -15,9 +15,12 @@ std::optional<Editions> ask_for_editions(const Config& config);
 // The same, for a storage to heed. Settings that name no director have no cluster.
 class ClusterInquiry final : public media::ClusterKnowledge {
  public:
-  // Until some node has answered. Commands also fill the library of a cluster that does not run,
-  // and then go by what its nodes have left on this machine.
-  enum class Unheard : std::uint8_t { kRefuse, kGoOn };
+  // What it does until some node has answered.
+  enum class Unheard : std::uint8_t {
+    kRefuse,
+    kGoByDisks,  // Of the nodes on this machine. It refuses if there is none.
+    kGoOn,       // By any such disks, and the operator's word that the library was not restored.
+  };
 
   ClusterInquiry(Config config, Unheard unheard) : config_(std::move(config)), unheard_(unheard) {}
 

@@ -49,7 +49,10 @@ class ProgressLine {
 OpenStorage add_storage_options(CLI::App& app) {
   auto folder = std::make_shared<std::string>();
   app.add_option("--media", *folder, "The media folder. Default: the library in the settings");
-  return {folder, add_config_option(app)};
+  auto not_restored = std::make_shared<bool>();
+  app.add_flag("--not-restored", *not_restored,
+               "Write although no node answers: the library was not restored from a backup");
+  return {folder, not_restored, add_config_option(app)};
 }
 
 std::shared_ptr<const Storage> OpenStorage::operator()(Access access) const {
@@ -59,11 +62,12 @@ std::shared_ptr<const Storage> OpenStorage::operator()(Access access) const {
     act_as_owner_of(library.folder);
     uploads::shut_lectures_to_others(library.folder);
   }
+  const auto unheard =
+      *not_restored ? ClusterInquiry::Unheard::kGoOn : ClusterInquiry::Unheard::kGoByDisks;
   std::shared_ptr<ClusterKnowledge> heeded;
   try {
     if (auto settings = access == Access::kWrite ? cluster() : std::nullopt)
-      heeded =
-          std::make_shared<ClusterInquiry>(std::move(*settings), ClusterInquiry::Unheard::kGoOn);
+      heeded = std::make_shared<ClusterInquiry>(std::move(*settings), unheard);
   } catch (const std::exception& error) {
     spdlog::warn("{}", error.what());  // Only a change that edges must hear needs the settings.
   }

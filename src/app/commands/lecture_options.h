@@ -24,10 +24,11 @@ struct OpenStorage {
   std::optional<Config> cluster() const;
 
   std::shared_ptr<std::string> folder;
+  std::shared_ptr<bool> not_restored;
   std::function<Config()> config;
 };
 
-// --media and --config.
+// --media, --not-restored and --config.
 OpenStorage add_storage_options(CLI::App& app);
 
 // --title, --course, --release, --captions and --language. Returns how times are to be read.

@@ -185,6 +185,8 @@ Command::Action define_lectures(CLI::App& app) {
       "extras", "Give the sound alone, thumbnails and copies to lectures that lack them");
   CLI::App* restored =
       app.add_subcommand("restored", "Make nodes take a library that was restored from a backup");
+  CLI::App* begin =
+      app.add_subcommand("begin", "Begin a library in an empty folder, or name an old library");
   add_recording_options(*replace, request)->required();
   for (CLI::App* command : {edit, replace}) {
     add_description_options(*command, request);
@@ -209,14 +211,14 @@ Command::Action define_lectures(CLI::App& app) {
     }
     for (const CLI::App* command : app.get_subcommands()) {
       for (const CLI::Option* option : {search, course, json}) {
-        if (!*option ||
-            (option == json && command != save && command != original && command != restored))
+        if (!*option || (option == json && command != save && command != original &&
+                         command != restored && command != begin))
           continue;
         throw std::runtime_error(fmt::format("{} is an option of the listing, not of `{}`",
                                              option->get_name(), command->get_name()));
       }
     }
-    const Access to_write = *restored || *copy ? Access::kReplace : Access::kWrite;
+    const Access to_write = *restored || *begin || *copy ? Access::kReplace : Access::kWrite;
     const auto storage = open_storage(*save || *original ? Access::kRead : to_write);
     if (remove->parsed()) {
       const auto cluster = open_storage.cluster();
@@ -225,6 +227,7 @@ Command::Action define_lectures(CLI::App& app) {
                  ? 0
                  : kUnconfirmed;
     }
+    if (begin->parsed()) return begin_library(*storage, open_storage.cluster()) ? 0 : kUnconfirmed;
     if (restored->parsed())
       return take_restored_library(*storage, open_storage.cluster()) ? 0 : kUnconfirmed;
     if (edit->parsed() || replace->parsed()) {

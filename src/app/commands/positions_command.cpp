@@ -124,7 +124,7 @@ std::string erase_data(Console& console, const Config& config, const std::string
     unnoted.emplace(error.what());
   }
   try {
-    erase_viewings(config, issuer, StudentId(without_prefix(student.stored_id)));
+    erase_viewings(config, issuer, StudentId(without_prefix(student.stored_id)), options.path);
   } catch (const std::exception& error) {
     fail_after(message, "the summaries of viewings are not erased", error);
   }

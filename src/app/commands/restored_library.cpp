@@ -2,21 +2,24 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
+#include <algorithm>
+#include <set>
 
 #include "adapters/media/catalogue.h"
 #include "adapters/uploads/objects.h"
 #include "app/commands/cluster_inquiry.h"
+#include "app/commands/student_viewings.h"
 #include "app/commands/tell_edges.h"
 
 namespace convoy::media {
 namespace {
 
 // The cluster knows that a closing shut somebody out, but not whom. The new edition is above the
-// generation, so that nodes do not forget it with the others.
+// generation, so that nodes do not forget it with the others, and stands for every closing before.
 Edition hide(const Storage& storage, LectureId id, EditionNumber generation) {
   const auto edit = [&](Lecture& lecture) {
     lecture.edition.number = generation;
+    lecture.lineage = {generation};
     lecture.set_release(kUnscheduled);
   };
   return storage.change(id, Storage::Draft(storage), edit).edition;
@@ -42,11 +45,7 @@ Reading read_restored(const Storage& storage, LectureId id) try {
 class ClosingKeeper {
  public:
   ClosingKeeper(const Storage& storage, const Config& cluster, const Editions& known)
-      : storage_(storage),
-        cluster_(cluster),
-        known_(known),
-        backups_generation_(
-            storage.changed_between(std::nullopt, storage.change_mark()).editions.generation) {}
+      : storage_(storage), cluster_(cluster), known_(known) {}
 
   // Before the generation begins, so an edge that confirms it has heard these too. Nodes refuse any
   // lecture that a lagging or failed read hides from this, until it is run again. False if it knows
@@ -61,16 +60,20 @@ class ClosingKeeper {
     for (const auto& [id, edition] : known_.lectures) {
       if (edition.closed != 0) keep(id);
     }
-    if (std::ranges::includes(kept, std::views::keys(known_.closings))) return true;
+    for (const auto& [id, number] : known_.removals) keep(id);
+    if (std::ranges::all_of(known_.closings,
+                            [&](const auto& closing) { return kept.contains(closing.first); })) {
+      return true;
+    }
     CatalogueScanner scanner(storage_);
     scanner.learn({.closings = known_.closings});
     const auto catalogue = scanner.scan();
     for (const LectureId id : catalogue->behind) {
-      if (known_.closing_of(id) != 0) keep(id);
+      if (!known_.closings_of(id).empty()) keep(id);
     }
     for (const auto* shelf : {&catalogue->lectures, &catalogue->binned}) {
       for (const auto& [id, lecture] : *shelf) {
-        if (lacks_closing(*lecture)) keep(id);
+        if (lecture->lacks_a_closing_in(known_)) keep(id);
       }
     }
     if (catalogue->trouble) {
@@ -97,34 +100,20 @@ class ClosingKeeper {
   }
 
  private:
-  // An edit of a backup is numbered above a closing that it has not been through. But all that have
-  // been through one carry it, until their library's next generation.
-  bool lacks_closing(const Lecture& lecture) const {
-    const EditionNumber closing = known_.closing_of(lecture.id);
-    if (lecture.precedes(closing)) return true;
-    if (lecture.edition.number == 0 || lecture.edition.closed >= closing ||
-        lecture.edits_since(closing) || closing < backups_generation_) {
-      return false;
-    }
-    // The library may have had the cluster's generation, and lost it. Then only `edits` can tell.
-    return closing >= known_.generation || lecture.edits.size() < kEditsKept;
-  }
-
   // False if it has to read again, as what it read may be from before the restore.
   bool keep_closing(LectureId id, EditionNumber generation) {
     const auto [lecture, stamp] = read_restored(storage_, id);
-    const auto newest = known_.lectures.find(id);
-    const bool deleted = newest != known_.lectures.end() && newest->second.removed;
+    const EditionNumber removal = known_.removal_of(id);
     if (!lecture) {
       const bool sure = storage_.confirm_read(id, stamp);
-      if (sure && deleted) still_deleted_.insert(id);
+      if (sure && removal != 0) still_deleted_.insert(id);
       return sure;
     }
-    const bool put_back = deleted && lecture->precedes(newest->second.closed);
+    const bool put_back = lecture->lacks(removal);
     if (put_back)
       fmt::print(stderr, "Lecture {}, {:?}, was deleted after the backup, and is back.\n", id,
                  lecture->title);
-    if (!lacks_closing(*lecture)) return put_back || storage_.confirm_read(id, stamp);
+    if (!lecture->lacks_a_closing_in(known_)) return put_back || storage_.confirm_read(id, stamp);
     const Edition hidden = hide(storage_, id, generation);
     fmt::print(stderr,
                "Lecture {}, {:?}, was closed to some students after the backup. It is now hidden "
@@ -137,7 +126,6 @@ class ClosingKeeper {
   const Storage& storage_;
   const Config& cluster_;
   const Editions& known_;
-  const EditionNumber backups_generation_;
   std::set<LectureId> still_deleted_;
 };
 
@@ -153,29 +141,81 @@ void require_identity(const Storage& storage) {
   }
 }
 
-}  // namespace
+Editions hear_cluster(const std::optional<Config>& cluster) {
+  if (const auto heard = cluster ? ask_for_editions(*cluster) : Editions()) return *heard;
+  throw std::runtime_error(
+      "no node answers, and only they know which lectures were added or closed since any backup. "
+      "Start the cluster and run this again, before you add or edit any lecture");
+}
 
-bool take_restored_library(const Storage& storage, const std::optional<Config>& cluster) {
-  require_identity(storage);
-  const std::optional<Editions> heard = cluster ? ask_for_editions(*cluster) : Editions();
-  if (!heard) {
-    throw std::runtime_error(
-        "no node answers, and only they know which lectures were added or closed since the backup. "
-        "Start the cluster and run this again, before you add or edit any lecture");
-  }
-  const Editions& known = *heard;
+// An unnamed library gets `name`, if that is one.
+bool take_library(const Storage& storage, const std::optional<Config>& cluster,
+                  const Editions& known, LibraryId name) {
   std::optional<ClosingKeeper> keeper;
   bool checked_all = true;
   const EditionNumber generation =
       storage.begin_generation(known.highest(), known.last_lecture(), [&](EditionNumber next) {
-        if (cluster && known.agrees_with(storage.identity(storage.change_mark())))
+        const LibraryId own = storage.identity(storage.change_mark());
+        // Nothing shows that an unnamed library is not the other one, from before it was named.
+        if (cluster &&
+            (known.agrees_with(own) || own == kUnnamedLibrary || known.library == kUnnamedLibrary))
           checked_all = keeper.emplace(storage, *cluster, known).keep_closings(next);
+        if (own == kUnnamedLibrary && name > kUnnamedLibrary) storage.write_identity(name);
       });
   fmt::print(stderr, "Began a new generation: nodes take {} as it is now.\n", storage.name());
   const bool told = !cluster || tell_edges_of_generation(*cluster, generation,
                                                          storage.identity(storage.change_mark()));
   const bool repeated = !keeper || keeper->repeat_deletions(generation);
   return told && checked_all && repeated;
+}
+
+bool repeat_erasures(const Config& cluster) try {
+  fmt::print(stderr, "{}", erase_viewings_again(cluster));
+  return true;
+} catch (const std::exception& error) {
+  fmt::print(stderr,
+             "Figures and summaries may hold erased students until you run this again: {}\n",
+             error.what());
+  return false;
+}
+
+bool name_library(const Storage& storage, const std::optional<Config>& cluster) {
+  require_identity(storage);
+  const Editions known = hear_cluster(cluster);
+  if (!known.agrees_with(kUnnamedLibrary)) throw ForeignLibrary(storage.name(), kUnnamedLibrary);
+  const bool complete = take_library(storage, cluster, known, Storage::new_identity());
+  fmt::print(stderr, "Named {}.{}\n", storage.name(),
+             storage.remote() ? "" : " Give every copy of it the file `identity` now.");
+  return complete;
+}
+
+}  // namespace
+
+bool take_restored_library(const Storage& storage, const std::optional<Config>& cluster) {
+  require_identity(storage);
+  const Editions known = hear_cluster(cluster);
+  const bool taken = take_library(storage, cluster, known, known.library);
+  return (!cluster || repeat_erasures(*cluster)) && taken;
+}
+
+bool begin_library(const Storage& storage, const std::optional<Config>& cluster) {
+  const LibraryId own = storage.identity(storage.remote() ? storage.change_mark() : "");
+  if (own == kUnnamedLibrary) return name_library(storage, cluster);
+  if (own != 0) {
+    fmt::print(stderr, "{} is begun and named already.\n", storage.name());
+  } else if (storage.remote()) {
+    fmt::print(stderr, "{} is named by its first lecture, or by `copy`.\n", storage.name());
+  } else {
+    if (cluster && ClusterInquiry(*cluster, ClusterInquiry::Unheard::kGoOn).ask().library != 0) {
+      throw std::runtime_error(fmt::format(
+          "the cluster has a library, and {} may only not be mounted; to put an empty one in its "
+          "place, make the folder `lectures` there and run `convoy lectures restored`",
+          storage.name()));
+    }
+    storage.write_identity(Storage::new_identity());
+    fmt::print(stderr, "Began an empty library in {}.\n", storage.name());
+  }
+  return true;
 }
 
 }  // namespace convoy::media

@@ -10,4 +10,8 @@ namespace convoy::media {
 // since the backup.
 bool take_restored_library(const Storage& storage, const std::optional<Config>& cluster);
 
+// `convoy lectures begin`. It begins a library in an empty folder, or names an unnamed one. That
+// takes the library as it is, like the above.
+bool begin_library(const Storage& storage, const std::optional<Config>& cluster);
+
 }  // namespace convoy::media

@@ -2,7 +2,11 @@
 
 #include <fmt/chrono.h>
 
+#include <ctime>
+
 #include "adapters/auth/sign_in.h"
+#include "app/commands/erased_viewers.h"
+#include "app/commands/ledger_file.h"
 #include "app/commands/studio_link.h"
 #include "roles/store/first_issuer.h"
 
@@ -115,15 +119,33 @@ Json find_viewings(const Config& config, const std::string& issuer, const Studen
   return list;
 }
 
-void erase_viewings(const Config& config, const std::string& issuer, const StudentId& student) {
+void erase_viewings(const Config& config, const std::string& issuer, const StudentId& student,
+                    const std::filesystem::path& ledger) {
   std::set<std::uint64_t> names = names_of(config, issuer, student);
   names.insert(auth::name_of_student(student));  // Marks in the figures are made with no issuer.
+  note_erased_viewers(ledger, names, std::time(nullptr));
   // One at a time, as a studio reads all the figures for each.
   for (const std::uint64_t name : names) {
     viewings::Question question;
     question.add_erase(name);
     ask(config, question);
   }
+}
+
+std::string erase_viewings_again(const Config& config) {
+  if (!StudioLink(config).has_studio()) return {};
+  const std::filesystem::path ledger = store::ledger_path(config);
+  const ErasedViewers erased = read_erased_viewers(ledger);
+  if (erased.empty()) {
+    return fmt::format(
+        "No erased student is noted in {}. If the ledger is elsewhere, run this there too.\n",
+        erased_viewers_path(ledger).string());
+  }
+  viewings::Question question;
+  question.mutable_erased()->insert(erased.begin(), erased.end());
+  ask(config, question);
+  return fmt::format("Figures and summaries have nothing of the erased students in {}.\n",
+                     erased_viewers_path(ledger).string());
 }
 
 }  // namespace convoy

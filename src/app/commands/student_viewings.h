@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/config/config.h"
@@ -12,6 +13,11 @@ namespace convoy {
 // The oldest first.
 nlohmann::ordered_json find_viewings(const Config& config, const std::string& issuer,
                                      const StudentId& student);
-void erase_viewings(const Config& config, const std::string& issuer, const StudentId& student);
+// It first notes the erasure beside that ledger.
+void erase_viewings(const Config& config, const std::string& issuer, const StudentId& student,
+                    const std::filesystem::path& ledger);
+// Erases what a restored library has of the students who are noted beside the config's ledger, as
+// far as it is from before their erasure. Returns a report, which is empty if there is no studio.
+std::string erase_viewings_again(const Config& config);
 
 }  // namespace convoy

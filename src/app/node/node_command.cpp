@@ -43,6 +43,17 @@ NodeConfig resolve(const Config& config, const std::string& name, const NodeConf
   return node;
 }
 
+bool lacks_data(const NodeConfig& node) {
+  return node.data.empty() && (node.role == "edge" || node.role == "stream");
+}
+
+NodeConfig with_data(NodeConfig node) {
+  if (!lacks_data(node)) return node;
+  throw std::runtime_error(
+      "the node needs a folder, to remember closed lectures and used links through a restart: give "
+      "--data, or `data` in its table");
+}
+
 // It takes no port and writes no file, so it can run beside the node.
 void check(const Config& config, const std::string& name, const NodeConfig& node) {
   Node::check_keys(config);
@@ -59,6 +70,8 @@ void check(const Config& config, const std::string& name, const NodeConfig& node
     fmt::print("{} sends on {}{}.\n", name, interface.empty() ? "loopback" : interface,
                mbit_s > 0 ? fmt::format(" at up to {} Mbit/s", mbit_s) : "");
   }
+  if (lacks_data(node))
+    fmt::print("It has no `data`, so it starts only as a unit, or with --data.\n");
   fmt::print("Loaded: {}.\n", loaded);
   fmt::print("Nothing else was checked, such as addresses, the library or other nodes.\n");
 }
@@ -102,7 +115,7 @@ Command::Action define_role(CLI::App& app, MakeService make_service) {
       check(config, *name, resolve(config, *name, *flags));
       return 0;
     }
-    Node node(*name, config, resolve(config, *name, *flags), make_service);
+    Node node(*name, config, with_data(resolve(config, *name, *flags)), make_service);
     if (flags->role != "store" && flags->role != "director") {
       // The folder may be on a mount that hangs.
       std::thread(uploads::shut_lectures_to_others, config.library.folder).detach();

@@ -317,4 +317,10 @@ void ViewingArchive::erase(std::uint64_t student, std::int64_t now) const {
   failures.throw_first();
 }
 
+void ViewingArchive::repeat(const Erasures& erased) const {
+  Failures failures(objects_);
+  scrub(objects_, erased, failures);
+  failures.throw_first();
+}
+
 }  // namespace convoy::studio

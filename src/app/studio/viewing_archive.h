@@ -34,6 +34,8 @@ class ViewingArchive {
   // Their rows, and their marks in every lecture's figures. Also what edges send later about
   // connections from before now. If it throws, it has erased all that it could.
   void erase(std::uint64_t student, std::int64_t now) const;
+  // The same for earlier erasures, which a restore may have undone. Later rows stay.
+  void repeat(const Erasures& erased) const;
 
  private:
   Erasures erasures() const;

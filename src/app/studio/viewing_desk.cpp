@@ -38,6 +38,9 @@ viewings::Answer ViewingDesk::answer(const viewings::Question& question) const t
     archive_.erase(student, std::time(nullptr));
     if (leftovers_) leftovers_->archive.erase(student, std::time(nullptr));
   }
+  Erasures earlier;
+  for (const auto& [student, time] : question.erased()) earlier[student].time = time;
+  if (!earlier.empty()) archive_.repeat(earlier);
   viewings::Answer answer;
   for (const std::uint64_t student : question.find()) {
     for (viewings::Row& row : archive_.rows_of(student)) *answer.add_rows() = std::move(row);

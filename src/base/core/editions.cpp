@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -17,6 +18,19 @@ auto lowest_kept(const Editions& editions, EditionNumber Edition::*field) {
   const auto last = ranks.begin() + Editions::kKept - 1;
   std::ranges::nth_element(ranks, last, std::greater());
   return *last;
+}
+
+// Those that a later one of the same lecture follows go first.
+void limit(std::set<std::pair<LectureId, EditionNumber>>& closings,
+           std::set<std::pair<LectureId, EditionNumber>>& news) {
+  const auto drop = [&](auto closing) {
+    news.erase(*closing);
+    return closings.erase(closing);
+  };
+  const auto too_many = [&] { return closings.size() > Editions::kClosingsKept; };
+  for (auto each = closings.begin(); too_many() && std::next(each) != closings.end();)
+    each = std::next(each)->first == each->first ? drop(each) : std::next(each);
+  while (too_many()) drop(closings.begin());
 }
 
 }  // namespace
@@ -45,14 +59,16 @@ Editions Editions::merge(const Editions& other) {
   }
   if (other.highest_lecture > highest_lecture)
     news.highest_lecture = highest_lecture = other.highest_lecture;
-  if (other.generation > generation) {
-    news.generation = generation = other.generation;
+  Editions closed = merge_closings(other);
+  news.closings = std::move(closed.closings);
+  news.removals = std::move(closed.removals);
+  news.generation = closed.generation;
+  if (news.generation != 0) {
     for (auto& [id, edition] : lectures) edition.merge({}, generation);
   }
   for (const auto& [id, edition] : other.lectures) {
     if (Edition& own = lectures[id]; own.merge(edition, generation)) news.lectures[id] = own;
   }
-  news.closings = merge_closings(other);
   trim();
   std::erase_if(news.lectures, [&](const auto& entry) { return !lectures.contains(entry.first); });
   if (news.empty()) return news;
@@ -61,28 +77,51 @@ Editions Editions::merge(const Editions& other) {
   return news;
 }
 
-std::map<LectureId, EditionNumber> Editions::merge_closings(const Editions& other) {
-  std::map<LectureId, EditionNumber> news;
-  auto next = closings.begin();  // Both are in order, so a long list takes one pass.
-  const auto raise = [&](LectureId id, EditionNumber number) {
-    next = closings.try_emplace(next, id);
-    if (number > next->second) news[id] = next->second = number;
-    ++next;
-  };
-  for (const auto& [id, number] : other.closings) raise(id, number);
-  for (const auto& [id, edition] : other.lectures) {
-    if (edition.closed != 0 && !edition.removed) raise(id, edition.closed);
+Editions Editions::merge_closings(const Editions& other) {
+  Editions news;
+  if (other.generation > generation) {
+    news.generation = generation = other.generation;
+    std::erase_if(removals, [this](const auto& entry) { return entry.second < generation; });
   }
-  while (closings.size() > kClosingsKept) {
-    news.erase(closings.begin()->first);
-    closings.erase(closings.begin());
+  auto next = closings.begin();  // Both are in order, so a long list takes one pass.
+  const auto close = [&](LectureId id, EditionNumber number) {
+    const std::size_t before = closings.size();
+    next = std::next(closings.insert(next, {id, number}));
+    if (closings.size() > before) news.closings.emplace_hint(news.closings.end(), id, number);
+  };
+  const auto remove = [&](LectureId id, EditionNumber number) {
+    if (number >= generation && number > removal_of(id)) news.removals[id] = removals[id] = number;
+  };
+  for (const auto& [id, number] : other.closings) close(id, number);
+  for (const auto& [id, number] : other.removals) remove(id, number);
+  for (const auto& [id, edition] : other.lectures) {
+    if (edition.closed != 0)
+      edition.removed ? remove(id, edition.closed) : close(id, edition.closed);
+  }
+  limit(closings, news.closings);
+  while (removals.size() > kClosingsKept) {
+    news.removals.erase(removals.begin()->first);
+    removals.erase(removals.begin());
   }
   return news;
 }
 
-EditionNumber Editions::closing_of(LectureId id) const {
-  const auto found = closings.find(id);
-  return found == closings.end() ? 0 : found->second;
+std::vector<EditionNumber> Editions::closings_of(LectureId id) const {
+  std::vector<EditionNumber> numbers;
+  for (auto at = closings.lower_bound({id, 0}); at != closings.end() && at->first == id; ++at)
+    numbers.push_back(at->second);
+  return numbers;
+}
+
+EditionNumber Editions::removal_of(LectureId id) const {
+  const auto found = removals.find(id);
+  return found == removals.end() ? 0 : found->second;
+}
+
+void Editions::forget_library() {
+  Editions kept{.highest_lecture = adopted == 0 ? 0 : last_lecture()};
+  if (adopted != 0 && library == kUnnamedLibrary) kept.closings = std::move(closings);
+  *this = std::move(kept);
 }
 
 LectureId Editions::last_lecture() const {
@@ -104,6 +143,8 @@ void Editions::trim() {
 EditionNumber Editions::highest() const {
   EditionNumber number = generation;
   for (const auto& [id, edition] : lectures) number = std::max(number, edition.number);
+  for (const auto& [id, closing] : closings) number = std::max(number, closing);
+  for (const auto& [id, removal] : removals) number = std::max(number, removal);
   return number;
 }
 

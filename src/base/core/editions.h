@@ -3,6 +3,9 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
+#include <utility>
+#include <vector>
 
 #include "base/core/types.h"
 
@@ -15,8 +18,11 @@ using EditionNumber = std::uint64_t;
 
 // Tells a library, with its copies and backups, from every other. 0 if it is empty or not known.
 using LibraryId = std::uint64_t;
-// Begins the reason why a node with another library is not ready.
+// Of every library that releases up to 0.5.0 began, until the operator names it.
+inline constexpr LibraryId kUnnamedLibrary = 1;
+// These begin the reason why a node with another library, or a studio with none, is not ready.
 inline constexpr const char* kForeignLibraryObstacle = "not this cluster's library";
+inline constexpr const char* kNoLibraryObstacle = "no library yet";
 
 struct Edition {
   EditionNumber number = 0;
@@ -35,7 +41,7 @@ struct Edition {
 struct Editions {
   // Of each of the two kinds, so that no number of harmless changes pushes a closing out.
   static constexpr std::size_t kKept = 500;
-  // So many fill a third of a message between nodes.
+  // Of closings, and of removals. So many fill a third of a message between nodes.
   static constexpr std::size_t kClosingsKept = 500'000;
   static constexpr EditionNumber kSettled = 1;
 
@@ -48,18 +54,24 @@ struct Editions {
   EditionNumber adopted = 0;
   // It outlasts generations and libraries, as tokens and places do. Read it through last_lecture().
   LectureId highest_lecture = 0;
-  // Every lecture's last closing but a removal, which putting the lecture back undoes. They outlast
-  // generations, so that no restore and no old copy opens what was closed.
-  std::map<LectureId, EditionNumber> closings;
+  // Every closing but a removal. They outlast generations, so that no restore and no old copy opens
+  // what was closed. A later one does not replace an earlier, as it may be an edit of a backup.
+  std::set<std::pair<LectureId, EditionNumber>> closings;
+  // Every removal since the generation began. Putting the lecture back undoes one.
+  std::map<LectureId, EditionNumber> removals;
 
   // Returns what was new here, and is kept. Of two libraries, the one that was adopted later stays.
   Editions merge(const Editions& other);
-  // Merges only the other's closings, also those among its `lectures`. Returns those that were new.
-  std::map<LectureId, EditionNumber> merge_closings(const Editions& other);
+  // Merges only the other's generation, closings and removals, also those among its `lectures`.
+  // Returns those that were new.
+  Editions merge_closings(const Editions& other);
+  // In rising order.
+  std::vector<EditionNumber> closings_of(LectureId id) const;
   // 0 if none is known.
-  EditionNumber closing_of(LectureId id) const;
+  EditionNumber removal_of(LectureId id) const;
   bool agrees_with(LibraryId other) const { return library == 0 || other == 0 || library == other; }
-  void forget_library() { *this = {.highest_lecture = adopted == 0 ? 0 : last_lecture()}; }
+  // The next may be the cluster's unnamed library under its new name, so that one's closings stay.
+  void forget_library();
   // No new lecture may have an id up to this.
   LectureId last_lecture() const;
   // Leaves only those that are kept.

@@ -298,6 +298,10 @@ Editions encode(const convoy::Editions& editions) {
     message.add_closed_lectures(id);
     message.add_closings(number);
   }
+  for (const auto& [id, number] : editions.removals) {
+    message.add_removed_lectures(id);
+    message.add_removals(number);
+  }
   return message;
 }
 
@@ -313,6 +317,10 @@ convoy::Editions decode(const Editions& message) {
   for (int at = 0; at < std::min(message.closed_lectures_size(), message.closings_size()); ++at) {
     editions.closings.emplace_hint(editions.closings.end(), message.closed_lectures(at),
                                    message.closings(at));
+  }
+  for (int at = 0; at < std::min(message.removed_lectures_size(), message.removals_size()); ++at) {
+    editions.removals.emplace_hint(editions.removals.end(), message.removed_lectures(at),
+                                   message.removals(at));
   }
   return editions;
 }

@@ -63,7 +63,9 @@ LocalCluster::LocalCluster(const fs::path& folder, fs::path program)
   config_.etcd.allow_open = config_.etcd.certificate.empty();  // Its own, on loopback.
   auth::KeyFolder{config_.keys.folder}.create_missing();
   if (config_.library.folder == folder_ / "library" && config_.library.bucket.empty()) {
-    fs::create_directories(config_.library.folder / "lectures");
+    fs::create_directories(config_.library.folder);
+    // That folder begins a library. In a cluster that has run, its absence may be a lost mount.
+    if (config_.store.shards.empty()) fs::create_directories(config_.library.folder / "lectures");
   }
 }
 

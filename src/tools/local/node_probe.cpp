@@ -76,7 +76,8 @@ std::optional<std::string> NodeProbe::obstacle(const std::string& name) const {
 
 bool NodeProbe::awaits_operator(const std::string& name) const {
   const std::string why = obstacle(name).value_or("");
-  return why.starts_with(kDrainingObstacle) || why.starts_with(kForeignLibraryObstacle);
+  return why.starts_with(kDrainingObstacle) || why.starts_with(kForeignLibraryObstacle) ||
+         why.starts_with(kNoLibraryObstacle);
 }
 
 std::optional<json> NodeProbe::stats(const std::string& name) const {

@@ -45,9 +45,6 @@ TEST_F(ExtrasTest, ANewLectureHasThemAndListsOnlyPicturesAsRenditions) {
   const std::size_t pictures = ingested.recording.renditions.size() - 1;
   EXPECT_EQ(describe(ingested)["renditions"].size(), pictures);
   EXPECT_EQ(describe(ingested)["sound_rendition"]["id"], pictures);
-  EXPECT_EQ(nlohmann::json::parse(encode(ingested))["lecture"]["recording"]["renditions"].size(),
-            pictures)
-      << "which is what a node of release 0.4.0 reads";
 }
 
 TEST_F(ExtrasTest, AStoredLectureGetsThemOnceAndStaysTheSameRecording) {

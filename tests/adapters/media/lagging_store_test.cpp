@@ -250,36 +250,14 @@ TEST_F(LaggingStoreTest, AClosingCountsWhileTheStoreIsAway) {
   EXPECT_TRUE(scanner.scan()->find(kId + 1));
 }
 
-TEST_F(LaggingStoreTest, AnEditByTheLastReleaseFollowsTheNumberedOneBeforeIt) {
-  store.unnumbered = {0, 2};
-  store.closed = 1;
-  store.write(kId, 1);
-  ASSERT_EQ(title_after(1), "1");
-  store.write(kId, 2);
-  EXPECT_EQ(title_after(1), "2");
-  CatalogueScanner started(store);
-  EXPECT_TRUE(started.scan()->find(kId));
-  store.log.begin(2, kId);
-  for (const std::uint32_t older : {0, 1}) {
-    store.given[kId] = older;
-    EXPECT_EQ(title_after(1), "2");
-  }
-  store.write(kId, 3);
-  EXPECT_EQ(title_after(1), "3");
-}
-
-TEST_F(LaggingStoreTest, ALectureIsRefusedAfterMoreEditsByTheLastReleaseThanCanBePlaced) {
-  ASSERT_EQ(title_after(1), "0");
+TEST_F(LaggingStoreTest, ADescriptionWithNoNumberIsServedOnlyWhileNoClosingIsKnown) {
   store.unnumbered = {kEditsKept};
   store.write(kId, kEditsKept);
+  store.log = {};
+  ASSERT_EQ(title_after(1), std::to_string(kEditsKept));
+  scanner.learn({.closings = {{kId, number_of(0)}}});
   EXPECT_EQ(title_after(1), "none");
   EXPECT_TRUE(scanner.scan()->complaint());
-  store.write(kId, kEditsKept + 1);
-  const std::string numbered = std::to_string(kEditsKept + 1);
-  EXPECT_EQ(title_after(1), numbered);
-  store.log.begin(2, kId);
-  store.given[kId] = kEditsKept;
-  EXPECT_EQ(title_after(2), numbered) << "that one is known to be older";
 }
 
 TEST_F(LaggingStoreTest, ALectureWithNoNumberOutlastsReadsThatLackIt) {

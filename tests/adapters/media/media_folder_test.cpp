@@ -127,14 +127,13 @@ TEST_F(MediaFolderTest, RefusesAnAlteredDescriptionAndANewerFormat) {
   const std::string text = read_file(file);
   write_file(file, boost::replace_first_copy(text, "\"frames\": 30", "\"frames\": 20"));
   EXPECT_THAT([&] { folder.describe(id); }, ThrowsMessage<std::exception>(HasSubstr("checksum")));
-  write_file(file, boost::replace_first_copy(text, "\"format\": 2", "\"format\": 4"));
+  write_file(file, boost::replace_first_copy(text, "\"format\": 3", "\"format\": 4"));
   EXPECT_THAT([&] { folder.describe(id); }, ThrowsMessage<std::exception>(HasSubstr("format 4")));
 }
 
 // That release would pass over the field, and so serve what is closed or drop it at an edit.
 TEST_F(MediaFolderTest, ATeachersDecisionIsKeptInAFormatThatRelease040Refuses) {
   const Lecture plain = folder.describe(publish(30, {.courses = {"A"}}));
-  EXPECT_THAT(encode(plain), HasSubstr("\"format\": 2"));
   for (const Storage::Edit& decide :
        std::vector<Storage::Edit>{[](Lecture& lecture) { lecture.owner = "A"; },
                                   [](Lecture& lecture) { lecture.own_listing("A").order = 0.1; },

@@ -5,7 +5,6 @@
 #include <sys/file.h>
 
 #include <future>
-#include <thread>
 
 #include "adapters/media/catalogue.h"
 #include "adapters/media/scratch.h"
@@ -104,24 +103,88 @@ TEST_F(OwnLibraryTest, NoGenerationLetsADescriptionFromBeforeAClosingBeServedOrE
   EXPECT_THROW(writer.change(id, Storage::Draft(writer), [](Lecture&) {}), std::runtime_error);
   hide(folder);
   scanner.distrust_mark();
+  EXPECT_TRUE(scanner.scan()->unsure_of(id)) << "another closing does not stand for that one";
+}
+
+TEST_F(OwnLibraryTest, NoEditOfABackupPassesForALaterClosing) {
+  fs::copy(scratch / "media", scratch / "backup", fs::copy_options::recursive);
+  const MediaFolder backup(scratch / "backup");
+  hide(folder);
+  tell_cluster();
+  const EditionNumber closing = folder.describe(id).edition.number;
+  for (const bool closes : {false, true}) {
+    backup.change(id, Storage::Draft(backup), [&](Lecture& lecture) {
+      lecture.edition.number = std::max(lecture.edition.number, closing);  // Whatever the clock.
+      lecture.release += closes ? 1 : 0;
+    });
+    // The node reads the backup, and tells the cluster, before it hears anything.
+    CatalogueScanner scanner(backup);
+    cluster->known.merge(*scanner.scan()->editions);
+    scanner.learn(cluster->known);
+    EXPECT_TRUE(scanner.scan()->unsure_of(id)) << closes;
+    EXPECT_THAT(scanner.scan()->complaint(), Optional(HasSubstr("convoy lectures restored")));
+  }
+}
+
+TEST_F(OwnLibraryTest, AClosingStaysInADescriptionThroughEditsAndGenerations) {
+  hide(folder);
+  tell_cluster();
+  folder.begin_generation(cluster->known.highest(), id);
+  for (std::size_t edit = 0; edit <= kEditsKept; ++edit)
+    writer.change(id, Storage::Draft(writer), [](Lecture& lecture) { lecture.set_release(0); });
+  tell_cluster();
+  CatalogueScanner scanner(folder);
+  scanner.learn(cluster->known);
   EXPECT_TRUE(scanner.scan()->find(id));
 }
 
-// journal/bugs/K46-foreign-library-closes-lectures.md
-TEST_F(OwnLibraryTest, KnownBugOneOldLibraryClosesAnothersLecture) {
+TEST_F(OwnLibraryTest, AnOldCopyServesNoLectureThatWasDeletedHoweverManyClosingsAgo) {
+  const EditionNumber removal = folder.describe(id).removal(0).edition.number;
+  Editions later{.lectures = {{id, {removal, removal, true}}}};
+  for (LectureId other = 1; other <= 2 * Editions::kKept; ++other)
+    later.lectures[id + other] = {removal + other, removal + other};
+  cluster->known.merge(later);
+  ASSERT_FALSE(cluster->known.lectures.contains(id));
+  CatalogueScanner scanner(folder);
+  scanner.learn(cluster->known);
+  EXPECT_FALSE(scanner.scan()->find(id));
+  folder.begin_generation(cluster->known.highest(), id);
+  EXPECT_TRUE(scanner.scan()->find(id)) << "the operator has put it back";
+}
+
+TEST_F(OwnLibraryTest, NothingIsWrittenUnderABareMountPointBeforeTheFirstLecture) {
+  fs::create_directory(scratch / "bare");
+  MediaFolder bare(scratch / "bare");
+  bare.heed(cluster);
+  EXPECT_THAT([&] { bare.claim_id(); },
+              ::testing::ThrowsMessage<std::runtime_error>(HasSubstr("convoy lectures begin")));
+  EXPECT_TRUE(fs::is_empty(scratch / "bare"));
+  bare.write_identity(Storage::new_identity());
+  EXPECT_EQ(bare.claim_id(), kFirstIngestedLecture);
+}
+
+TEST_F(OwnLibraryTest, AnOldLibraryThatIsNamedKeepsItsClosingsAndTakesNoOthers) {
   const MediaFolder trial(scratch / "trial");
   fs::rename(scratch / "media", trial.local_folder());
   ASSERT_EQ(publish(2), id);
   make_old(folder);
   make_old(trial);
-  // A number may be some milliseconds ahead of the clock, and the closing's must be the higher.
-  std::this_thread::sleep_until(std::chrono::system_clock::time_point(
-      std::chrono::nanoseconds(folder.describe(id).edition.number)));
-  hide(trial);
+  const std::string open = folder.read(id, "lecture.json");
+  hide(folder);
+  tell_cluster();
+  cluster->known.adopted = Editions::kSettled;
   CatalogueScanner scanner(folder);
-  ASSERT_TRUE(scanner.scan()->find(id));
-  scanner.learn(*CatalogueScanner(trial).scan()->editions);
-  EXPECT_TRUE(scanner.scan()->unsure_of(id));
+  scanner.learn(cluster->known);
+  const LibraryId name = Storage::new_identity();
+  folder.write_identity(name);
+  scanner.learn(cluster->known.merge({.library = name, .adopted = cluster->known.highest()}));
+  hide(trial);
+  scanner.learn(cluster->known.merge(*CatalogueScanner(trial).scan()->editions));
+  EXPECT_TRUE(scanner.scan()->find(id));
+  write_file(folder.path_of(id) / "lecture.json", open);
+  CatalogueScanner started(folder);
+  started.learn(cluster->known);
+  EXPECT_TRUE(started.scan()->unsure_of(id));
 }
 
 TEST_F(OwnLibraryTest, ANodeDropsWhatItReadFromAnotherLibraryUntilTheClusterAdoptsIt) {
@@ -155,7 +218,7 @@ TEST_F(OwnLibraryTest, AWriterThatWakesDoesNotBringBackARemovedLecture) {
 }
 
 TEST_F(OwnLibraryTest, AWriterThatFreezesWhileItClearsDraftsHoldsNobodyUp) {
-  std::optional<File> frozen(std::in_place, scratch / "media" / "drafts.lock", O_RDWR);
+  std::optional<File> frozen(std::in_place, scratch / "media" / "drafts.users.lock", O_RDWR);
   frozen->lock(LOCK_EX);
   auto begun =
       std::async(std::launch::async, [&] { return std::make_unique<Storage::Draft>(folder); });

@@ -155,9 +155,33 @@ TEST_F(EditionsTest, AClosingOutlastsGenerationsRestartsAndAnyNumberOfOthers) {
   wait(15s);
   EXPECT_EQ(known_at_start_of("e3"), Edition());
   const Editions& known = *plane.node("e3").library.known;
-  EXPECT_EQ(known.closing_of(kLecture), kClosing.closed);
-  EXPECT_EQ(known.closing_of(kLecture + 1), 0U) << "a deleted lecture may be put back";
+  EXPECT_EQ(known.closings_of(kLecture), std::vector{kClosing.closed});
+  EXPECT_TRUE(known.closings_of(kLecture + 1).empty() && known.removals.empty())
+      << "a deleted lecture may be put back";
   EXPECT_EQ(known.closings.size(), 1999U);
+}
+
+TEST_F(EditionsTest, ARemovalOutlastsRestartsAndAnyNumberOfClosings) {
+  unaware("51/removes/100001");
+  Editions others;
+  for (LectureId id = kLecture + 2; id < kLecture + 2000; ++id) others.lectures[id] = {id, id};
+  plane.node("e0").library.read(others);
+  wait(2s);
+  for (const char* node : {"d0", "d1", "e0", "e1", "e2", "s0"}) plane.kill(node);
+  for (const char* node : {"d0", "e1"}) plane.start(node);
+  wait(15s);
+  known_at_start_of("e3");
+  EXPECT_EQ(plane.node("e3").library.known->removal_of(kLecture + 1), 51U);
+}
+
+TEST(Editions, AFullTableKeepsEachLecturesLastClosing) {
+  Editions all;
+  for (LectureId id = 1; id <= Editions::kClosingsKept; ++id)
+    all.closings.emplace_hint(all.closings.end(), id, 5);
+  const Editions news = all.merge({.closings = {{7, 4}, {9, 6}}});
+  EXPECT_EQ(news.closings, (decltype(news.closings){{9, 6}}));
+  EXPECT_EQ(all.closings.size(), Editions::kClosingsKept);
+  EXPECT_EQ(all.closings_of(9), std::vector<EditionNumber>{6});
 }
 
 TEST_F(EditionsTest, ALargeLibraryCostsANodeABoundedListOnceAndPushesNoClosingOut) {

@@ -226,7 +226,7 @@ class Cluster:
             text += own.get(node, "") + "\n"
             Path(node).mkdir()
         Path("convoy.toml").write_text(text)
-        Path("library").mkdir(exist_ok=True)
+        Path("library/lectures").mkdir(parents=True, exist_ok=True)
         os.environ["CONVOY_CONFIG"] = os.path.abspath("convoy.toml")
         convoy("keys", "create", show=False)
 
