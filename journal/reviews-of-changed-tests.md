@@ -7,7 +7,6 @@ Reviewers (models) who wrote none of them read each. These are their objections 
 | The collapsed edges' test | Its bound of 300 late cut-offs was set after 47 were seen |
 | `test_viewings.py` | It reads no figures during filing |
 | The replaced tests of pauses in an outage | They hid [a regression](bugs/closed-pause-goes-second.md), which now has its own. Neither model of ownership covers the order of pauses by age |
-| A replica's orderly stop | By reading: after `replace --accept-loss` removes an isolated heir, that heir and an old disk could serve the old layout |
 | [K68](bugs/K68-upgrade-stops-saving.md), [severed zones](bugs/severed-or-alone.md) and [Watched](bugs/look-up-removes-watched.md) | Each gives a reason to wait, and is neither an attempt nor a proof |
 | `studio.test.ts`'s plot | It failed once, by reading because the teacher's page read the figures between the fifth student's two batches of notes, and one student's change is held back. It now reads them 22 s after that viewing, and expects the same. That wait is a guess, and an open editor's own refresh is no longer tested |
 | The sanitized run | Its limit for a test is 1,800 s, from 900, and one more long simulation runs only in the release build |

@@ -30,6 +30,6 @@ So no rule mends this for a crash, and keeps 1 and 2.
 | The same, only when C's address refuses calls | Sound, and C would most likely need both peers anyway. It does nothing for a machine that is off |
 | On an orderly stop, B stops voting and waits until A holds all that it does | Sound. It does nothing for a crash |
 
-The last two are new protocols for part of the cases. The last [is built](K44-restart-beside-dead-replica-stops-saving.md).
+The last two are new protocols for part of the cases. The last [was built, and taken out again](K44-restart-beside-dead-replica-stops-saving.md).
 
 **Test.** `FiveReplicas.AShardWithADeadReplicaSavesOnWhenASecondRestartsUnlessItHasOnlyThree`.

@@ -18,4 +18,8 @@ So a replica also dates no write before the latest day that it has lived through
 
 **Tests.** The suite `ClockSteps`, and `Storm.NoStepOfAClockLosesAPlace` with the planted bug `BelieveClockJumps`. The simulated store's `set_day` used to move the date alone, to stand for days that pass. It now moves the replicas' monotonic time too.
 
-**What is left.** A shard whose disks are all new, or all fresh from 0.5.0, has only its wall clocks to go by at its first start.
+**An added shard** had only its wall clocks to go by, and one that was added during a jump hid and deleted the places that it copied. New disks whose peers are all new now take the lowest reading of the other shards.
+See `ClockSteps.AShardThatIsAddedDuringAJumpDoesNotBelieveIt`. The storm also draws `add-shard` under clock steps.
+With the lowest reading alone, a trace of 300 seeds showed copies being hidden that slow clocks had dated, and with the following it showed none. New disks also take the latest day that the others have lived through: a shard that is added under slow clocks must date no write that the old one would take for expired.
+
+**The limit.** A store whose disks are all new, or all fresh from 0.5.0, has only its wall clocks to go by at its first start.

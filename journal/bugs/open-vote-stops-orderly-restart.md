@@ -10,3 +10,5 @@ An independent tester (a model) saw it in 3 of 5 runs. Nothing was lost, and `re
 **Fix.** The heir speaks for it if its own promise and its own accepted ballot are no lower. The restarted replica takes those from it, as after any start. A command asks all at once, so they differ only if it died between two sends.
 
 **Test.** `OrderlyStop.CoversAnOpenVoteOnlyIfTheHeirHasCastItToo`.
+
+[Heirs are now gone](isolated-heir-serves-old-layout.md), and their tests with them.

@@ -10,3 +10,5 @@ An independent tester (a model) found it, in trying the latest fixes. A replica 
 **Fix.** The handover is taken out. That also ends `new-retention-stops-restart`, a stall that only the handover made possible. [The second try](K44-restart-beside-dead-replica-stops-saving.md) lets at most one peer be the heir of a stop.
 
 **Test.** `FiveReplicas.AShardWithADeadReplicaSavesOnWhenASecondRestartsUnlessItHasOnlyThree` holds that one peer is not enough. `StoreCommands.AnEmptyDiskIsNotFilledFromOnePeerThatMissedItsLastRun` has the tester's steps on real processes, with a freeze for the cut. The script and its control exit 0.
+
+[Heirs are now gone](isolated-heir-serves-old-layout.md), and their tests with them.

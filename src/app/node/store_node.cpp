@@ -43,6 +43,4 @@ StoreNode::~StoreNode() = default;
 
 ReplicaStats StoreNode::stats() const { return parts_->replica.stats(); }
 
-void StoreNode::prepare_to_stop() { parts_->replica.prepare_to_stop(net::EventLoop::now()); }
-
 }  // namespace convoy::store

@@ -30,7 +30,6 @@ class StoreNode {
   // Caught up, and counting in quorums.
   bool ready() const { return stats().phase == Phase::kServing; }
   ReplicaStats stats() const;
-  void prepare_to_stop();
 
  private:
   struct Parts;

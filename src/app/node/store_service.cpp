@@ -38,9 +38,8 @@ class StoreService final : public Service {
     condition.newcomer = stats.newcomer;
   }
 
-  // The shortest drain is enough to tell the director why it goes, and for a peer to copy it.
+  // The shortest drain is enough to tell the director why it goes.
   bool begin_drain() override {
-    replica_.prepare_to_stop();
     member_.drain_self();
     return leaving_ = true;
   }

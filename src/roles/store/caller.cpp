@@ -258,6 +258,8 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
     return on_close(now, link);
   }
   line.heard = now;
+  line.day_proven = static_cast<Day>(reply.day_proven());
+  line.latest_day_proven = static_cast<Day>(reply.latest_day_proven());
   line.silent_at = now + kDetourPause;
   if (!line.relayed()) recall_scouts(line);
   const auto call = line.waiting.extract(reply.id());

@@ -62,13 +62,6 @@ void Follower::hear(const pb::Hello& hello) {
   if (hello.replaces() != peer_.incarnation) return;
   peer_.incarnation = hello.incarnation();
   knows_peer_ = true;
-  legacy_ = legacy_ == Legacy::kCopied ? Legacy::kPassedOn : Legacy::kNone;
-}
-
-void Follower::hear(Time now, const pb::Bequest& bequest) {
-  if (bequest.incarnation() != peer_.incarnation) return;
-  legacy_ = planted(Bug::kInheritUncopied) ? Legacy::kCopied : Legacy::kOffered;
-  next_ask_ = now;
 }
 
 Time Follower::advance(Time now, bool serving) {
@@ -83,11 +76,9 @@ Time Follower::advance(Time now, bool serving) {
   if (!cursor_ || (comparison_ && comparison_->done() && !spoilt)) comparison_.reset();
   level_ = level_ || (reached_head_ && !comparison_);
   level_with_serving_ = level_with_serving_ || (reached_head_ && !comparison_ && head_was_served_);
-  level_with_heir_ = level_with_heir_ || (reached_head_ && !comparison_ && head_was_heirs_);
   const bool known = known_as_ == self_.incarnation;
   if (!round_.await_ready() || (known && cursor_ && !own_changes_.loading.await_ready()))
     return kNever;
-  if (legacy_ == Legacy::kOffered && !refused_) next_ask_ = std::min(next_ask_, now + kRetryPause);
   if (now < next_ask_) return next_ask_;
   round_ = known ? follow(now) : introduce(now);
   return kNever;
@@ -118,15 +109,13 @@ Task<> Follower::follow(Time now) {
   boost::unordered_flat_map<KeyName, std::size_t> gathered;  // Indices into `unmerged`.
   std::optional<Mark> read_to = cursor_;
   bool read_all = false;
-  // An earlier round may have been answered before the peer's last vote.
-  const Incarnation testator = legacy_ == Legacy::kOffered ? peer_.incarnation : 0;
   for (std::size_t bytes = 0; !read_all && bytes < kMaxGatheredPages * page_bytes;) {
     pb::Request request;
     pb::Follow& follow = *request.mutable_follow();
     if (read_to) *follow.mutable_after() = to_message(*read_to);
     follow.set_seat(self_.seat);
     follow.set_keep_from(std::min(keep_from_, cursor_.value_or(Mark()).offset));
-    follow.set_only_if_serving(serving_ && testator == 0);
+    follow.set_only_if_serving(serving_);
     replies.push_back(co_await surroundings_.caller.ask(now, peer_.member.address, request));
     const pb::Reply& reply = replies.back();
     next_ask_ = now + (serving_ ? kFollowPeriod : kRetryPause);
@@ -164,22 +153,12 @@ Task<> Follower::follow(Time now) {
   if (comparison_) keep_from_ = read_to.value().offset;
   next_ask_ = read_all ? now + kFollowPeriod : now;
   if (!read_all) co_return;
-  const pb::Reply& last = replies.back();
-  note_head(last);
-  if (legacy_ != Legacy::kOffered || testator != peer_.incarnation || comparison_) co_return;
-  // Its votes on the next layout are not copied, so this replica's own must stand for them.
-  pb::Reply own;
-  keeper_.report_votes(own);
-  const bool whole = last.incarnation() == testator &&
-                     last.promised_ballot() <= own.promised_ballot() &&
-                     last.accepted().ballot() <= own.accepted().ballot();
-  legacy_ = whole ? Legacy::kCopied : Legacy::kNone;
+  note_head(replies.back());
 }
 
 void Follower::note_head(const pb::Reply& reply) {
   reached_head_ = true;
   head_was_served_ = reply.crash_vector_size() > 0;
-  head_was_heirs_ = reply.successor() == self_.incarnation;
 }
 
 // The comparison sees at least what the peer held at its head, and the log goes on from there.

@@ -47,9 +47,6 @@ class Follower {
 
   const Peer& peer() const { return peer_; }
   void hear(const pb::Hello& hello);
-  void hear(Time now, const pb::Bequest& bequest);
-  // The peer's incarnation, if this disk has inherited all that the one before it held. Or 0.
-  Incarnation successor() const { return legacy_ == Legacy::kPassedOn ? peer_.incarnation : 0; }
 
   // Returns when to call it again. A replica that is `serving` leaves alone a peer that is not,
   // which may be copying millions of positions that this one has.
@@ -58,8 +55,6 @@ class Follower {
   bool level() const { return level_; }
   // The same, at a time when the peer was serving.
   bool level_with_serving() const { return level_with_serving_; }
-  // The same, and the peer had inherited all that this replica held when it last stopped.
-  bool level_with_heir() const { return level_with_heir_; }
   // By the peer's last answer, or its lack of one.
   bool is_refused() const { return refused_; }
   bool peer_never_served() const { return peer_never_served_; }
@@ -74,8 +69,6 @@ class Follower {
   std::uint64_t needs_changes_from = 0;
 
  private:
-  enum class Legacy : std::uint8_t { kNone, kOffered, kCopied, kPassedOn };
-
   Task<> introduce(Time now);
   Task<> follow(Time now);
   void compare(Time now, const pb::Reply& reply);
@@ -98,9 +91,6 @@ class Follower {
   bool level_ = false;
   bool head_was_served_ = false;  // The last head that it reached was a serving peer's.
   bool level_with_serving_ = false;
-  bool head_was_heirs_ = false;
-  bool level_with_heir_ = false;
-  Legacy legacy_ = Legacy::kNone;  // Of the peer's last orderly stop.
   bool refused_ = false;
   bool peer_never_served_ = false;
   Time next_ask_{};

@@ -21,7 +21,6 @@ enum class Bug : std::uint8_t {
   kCopyEmptyPeers,
   kTrustNewcomers,
   kBelieveClockJumps,
-  kInheritUncopied,
   kAwaitHungDisks,
   kTrustCutLogs,
 };

@@ -182,6 +182,7 @@ void Replica::check_address(Time now) {
 
 void Replica::hear_peer(Time now, std::size_t index, const pb::Reply& reply) {
   if (!seat_ || reply.address().empty()) return;
+  if (retention_.has_new_clock()) retention_.hear_other_shards(days_of_other_shards(*seat_));
   keeper_.note_first_day_kept(retention_.hear(now, layout().shard_of(*seat_), seat_->index, index,
                                               reply, keeper_.first_day_kept()));
   if (!caught_up_) keeper_.recover_votes(reply);
@@ -190,6 +191,23 @@ void Replica::hear_peer(Time now, std::size_t index, const pb::Reply& reply) {
   if (reply.crash_vector_size() <= own || reply.crash_vector(own) == incarnation_) return;
   spdlog::warn("store: another process has told {} that it is {}", reply.address(), settings_.self);
   seat_.reset();
+}
+
+// A quorum of one of them is enough, as it includes a clock that was not misled.
+std::optional<Retention::Days> Replica::days_of_other_shards(Seat own) const {
+  Retention::Days days;
+  bool known = layout().shards.size() == 1 && !layout().is_joining(own);
+  for (std::size_t index = 0; index < layout().shards.size(); ++index) {
+    if (index == own.shard) continue;
+    const Seats heard = seats_where(layout().shards[index], [&](const Member& member) {
+      const Caller::Sighting& seen = caller_.seen(member.address);
+      if (seen.store != layout().store) return false;
+      days.add(seen.day_proven, seen.latest_day_proven);
+      return true;
+    });
+    known = known || is_quorum(layout().shards[index], heard);
+  }
+  return known ? std::optional(days) : std::nullopt;
 }
 
 std::vector<KeyRange> Replica::ranges_to_compare(Seat own, std::size_t index) const {
@@ -208,7 +226,7 @@ Time Replica::advance_peers(Time now, Seat own) {
   for (const auto& peer : peers_) {
     if (peer) next = std::min(next, peer->advance(now, caught_up_));
   }
-  if (!caught_up_ && !stopping_) catch_up(now, own);
+  if (!caught_up_) catch_up(now, own);
   return next;
 }
 
@@ -260,9 +278,7 @@ void Replica::catch_up(Time now, Seat own) {
   }
   const Seats excused = keeper_.is_source_as(member_) ? peers_where(&Follower::is_refused) : empty;
   const Seats awaited = (voters_of(shard) & ~level & ~excused).reset(own.index);
-  const bool has_every_vote =
-      is_enough_to_copy(shard, Seats(level).set(own.index), serving) ||
-      (shard.size() == kFewestReplicas && peers_where(&Follower::level_with_heir).any());
+  const bool has_every_vote = is_enough_to_copy(shard, Seats(level).set(own.index), serving);
   const bool enough = is_quorum(shard, serving) || planted(Bug::kSkipCatchUp) ||
                       (awaited.none() && has_every_vote && unheard_newcomers(own).empty());
   if (!enough && now >= next_complaint_) {

@@ -35,8 +35,6 @@ class Replica final : public LinkHandler, public Actor {
   Replica(Network& network, Disk& disk, ReplicaSettings settings, std::uint64_t entropy);
 
   ReplicaStats stats() const;
-  // The process will end in a second or so. In a shard of three it stops voting at once.
-  void prepare_to_stop(Time now);
   // An empty disk may stand in for one that is missing, so these two need the operator's word: to
   // make a store, and to serve in a shard of which no disk has ever served.
   void allow_founding(Time until) { may_found_until_ = until; }
@@ -97,6 +95,7 @@ class Replica final : public LinkHandler, public Actor {
   Task<> check_files(Time now);
   void check_address(Time now);
   void hear_peer(Time now, std::size_t index, const pb::Reply& reply);
+  std::optional<Retention::Days> days_of_other_shards(Seat own) const;
   std::vector<KeyRange> ranges_to_compare(Seat own, std::size_t index) const;
   void save_cursors();
   void tidy_disk();
@@ -115,10 +114,6 @@ class Replica final : public LinkHandler, public Actor {
   Task<> seek_layout(Time now);
   void join_store(Time now);
   Task<> empty_once_succeeded(Time now);
-
-  // An orderly stop: replica_stopping.cpp.
-  Task<> bequeath(Time now, Seat own);
-  void inherit(Time now, const Ticket& ticket, const pb::Bequest& bequest);
 
   Network& network_;
   Disk& disk_;
@@ -154,8 +149,6 @@ class Replica final : public LinkHandler, public Actor {
   int rounds_of_chores_ = 0;  // How many contact periods they have taken so far.
   int rounds_undecided_ = 0;
   Task<> voting_;
-  bool stopping_ = false;  // It never votes again.
-  Task<> bequeathing_;
   Slot next_sweep_ = 0;
   Task<> seeking_;  // A layout, or its successor.
   int rounds_all_new_ = 0;

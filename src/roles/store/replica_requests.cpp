@@ -41,8 +41,6 @@ void Replica::on_message(Time now, LinkId link, Encoding /*encoding*/, std::stri
       return follow(ticket, request.follow());
     case pb::Request::kHello:
       return hear(ticket, request.hello());
-    case pb::Request::kBequest:
-      return inherit(now, ticket, request.bequest());
     case pb::Request::kPrepare:
     case pb::Request::kAccept:
       return vote(ticket, request);
@@ -104,7 +102,7 @@ void Replica::merge(Time now, const Ticket& ticket, const std::string& entries, 
     invariant(merging_bytes_ >= bytes, "the disk answers each merge once");
     merging_bytes_ -= bytes;
     if (!values) on_disk_error(now);
-    if (!values || !can_honour(ticket) || stopping_) return refuse();
+    if (!values || !can_honour(ticket)) return refuse();
     const auto stored = unpack_values(*values).value_or(std::vector<Value>());
     invariant(stored.size() == sent.size(), "the disk answers every entry");
     invariant(phase() == Phase::kServing, "only a replica that has caught up votes");
@@ -173,10 +171,9 @@ void Replica::follow(const Ticket& ticket, const pb::Follow& request) {
     return answer(ticket, {});
   }
   const auto scan = scans_.insert(scans_.end(), {ticket});
-  const Incarnation successor = peers_[request.seat()]->successor();
   disk_.read_changes(
       from_message(request.after()), settings_.pull.log_page_bytes(),
-      [this, ticket, scan, request, successor](Time now, const std::optional<Changes>& changes) {
+      [this, ticket, scan, request](Time now, const std::optional<Changes>& changes) {
         if (!changes) on_disk_error(now);
         if (!end_scan(scan)) return;
         const std::shared_ptr<Follower> peer = peer_at(request.seat());
@@ -186,7 +183,6 @@ void Replica::follow(const Ticket& ticket, const pb::Follow& request) {
         // Until it serves, it may not have heard the follower's name.
         pb::Reply reply = ticket.serving ? reply_with_crash_vector() : pb::Reply();
         reply.set_ok(true);
-        if (ticket.serving) reply.set_successor(successor);
         keeper_.report_votes(reply);
         reply.set_entries(changes->entries);
         reply.mutable_changes()->set_gap(changes->gap);
@@ -203,7 +199,7 @@ void Replica::hear(const Ticket& ticket, const pb::Hello& hello) {
 }
 
 void Replica::vote(const Ticket& ticket, const pb::Request& request) {
-  if (!can_honour(ticket) || stopping_) return answer(ticket, {});
+  if (!can_honour(ticket)) return answer(ticket, {});
   keeper_.vote(request, [this, ticket](bool consented) {
     if (!can_honour(ticket)) return answer(ticket, {});
     pb::Reply reply = reply_with_crash_vector();

@@ -61,15 +61,26 @@ std::optional<pb::PassedTime> Retention::time_to_store(const pb::PassedTime& sto
   return time;
 }
 
+void Retention::Days::add(Day proven, Day latest_proven) {
+  if (proven != 0 && (lowest == 0 || proven < lowest)) lowest = proven;
+  latest = std::max(latest, latest_proven);
+}
+
 void Retention::take_peers_time() {
-  Day day = reached_by_most(today_, &Peer::today);
+  Days theirs;
   for (const std::optional<Peer>& peer : peers_) {
-    if (peer && peer->proven != 0) day = std::min(day, peer->proven);
+    if (peer) theirs.add(peer->proven, peer->latest_proven);
   }
+  if (theirs.lowest == 0) {
+    if (!other_shards_) return;
+    theirs = *other_shards_;
+  }
+  Day day = reached_by_most(today_, &Peer::today);
+  if (theirs.lowest != 0) day = std::min(day, theirs.lowest);
   if (day == 0) return;
   const Duration proven = std::min(paced_.memory().proven, (day + 1) * 24h - 1us);
   paced_ = paced_clock(settings_.days, {proven});
-  latest_proven_ = day_at(proven);
+  latest_proven_ = std::max(day_at(proven), theirs.latest);
   vouched_ = true;
   read_clocks();
 }
@@ -117,6 +128,7 @@ void Retention::tell(pb::Reply& reply, Day stored) const {
   reply.set_first_day_kept(expiry_.hide_before);
   reply.set_today(today_);
   reply.set_day_proven(vouched_ ? proven_ : 0);
+  reply.set_latest_day_proven(vouched_ ? latest_proven_ : 0);
 }
 
 Day Retention::hear(Time now, const Shard& shard, std::size_t own_seat, std::size_t peer_seat,
@@ -126,6 +138,7 @@ Day Retention::hear(Time now, const Shard& shard, std::size_t own_seat, std::siz
                    static_cast<Day>(reply.today()),
                    static_cast<Day>(reply.first_day_stored()),
                    static_cast<Day>(reply.day_proven()),
+                   static_cast<Day>(reply.latest_day_proven()),
                    now};
   peers_.resize(shard.size() - 1);
   peers_.at(peer_seat - (peer_seat > own_seat ? 1 : 0)) = heard;

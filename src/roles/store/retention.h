@@ -34,6 +34,16 @@ class Retention {
   // Until then its changes are not for a peer, which could merge an expired record over a new one.
   bool knows_what_has_expired() const;
   void tell(pb::Reply& reply, Day stored) const;
+  // Of some replicas' paced clocks. 0 if none has one.
+  struct Days {
+    Day lowest = 0;  // It deletes by no later one.
+    Day latest = 0;  // It dates no write earlier, which they might take for expired.
+    void add(Day proven, Day latest_proven);
+  };
+  // A new disk takes its paced clock from its peers. If they are all new too, it waits for that of
+  // the store's other shards, which is nothing while it is not known.
+  bool has_new_clock() const { return !vouched_; }
+  void hear_other_shards(std::optional<Days> days) { other_shards_ = days; }
   // For a new seat, whose shard may have another period by now.
   void forget_agreement();
   // Call it before merging anything that the peer has sent. It returns the first day kept, which is
@@ -51,6 +61,7 @@ class Retention {
     Day today = 0;     // 0 if it does not say.
     Day stored = 0;
     Day proven = 0;  // Today, by its paced clock. 0 if it does not say.
+    Day latest_proven = 0;
     Time heard;
   };
 
@@ -66,6 +77,7 @@ class Retention {
   RetentionSettings settings_;
   PacedClock paced_;
   bool vouched_;  // A new disk's paced clock is only a guess until it has heard its peers'.
+  std::optional<Days> other_shards_;
   Day today_ = 0;
   Day proven_ = 0;
   // When the clock goes back this stays, for one period. No write is dated before it.

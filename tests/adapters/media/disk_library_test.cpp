@@ -448,6 +448,10 @@ TEST_F(CatalogueScannerTest, AnOlderCopyOfTheFolderCountsOnlyInANewGeneration) {
   EXPECT_EQ(scanner.scan()->behind, std::set{ids[0]}) << "its closing outlasts the generation";
   EXPECT_TRUE(scanner.scan()->unsure_of(ids[0]));
   folder.change(ids[0], Storage::Draft(folder), [](Lecture&) {});
+  EXPECT_TRUE(soon(scanner)->unsure_of(ids[0])) << "an edit has not been through the closing";
+  // As `lectures restored` does when it hides one.
+  folder.change(ids[0], Storage::Draft(folder),
+                [&](Lecture& lecture) { lecture.lineage = {lecture.edition.number}; });
   const auto restored = soon(scanner);
   EXPECT_TRUE(restored->lectures.at(ids[0])->released());
   EXPECT_TRUE(restored->find(ids[1]));
@@ -489,17 +493,6 @@ TEST_F(CatalogueScannerTest, ARemovalThatARestoreUndidDoesNotSpreadFromACopyThat
   CatalogueScanner restored(backup);
   restored.learn(*soon(lagging)->editions);
   EXPECT_TRUE(restored.scan()->find(id));
-}
-
-TEST_F(CatalogueScannerTest, AReplacementByTheLastReleaseIsNotTakenForAnOldRecording) {
-  const LectureId id = publish(1);
-  CatalogueScanner server(folder, false);
-  Lecture lecture = *server.scan()->lectures.at(id);
-  lecture.recording = folder.describe(publish(2)).recording;
-  lecture.edition = {};
-  lecture.edits.push_back(1);
-  write_file(folder.path_of(id) / "lecture.json", encode(lecture));
-  EXPECT_EQ(soon(server)->lectures.at(id)->recording.frames, 2);
 }
 
 TEST_F(CatalogueScannerTest, NeverGoesByAnOlderDescriptionThanOneThatItCannotRead) {

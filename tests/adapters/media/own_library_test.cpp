@@ -159,7 +159,7 @@ TEST_F(OwnLibraryTest, NothingIsWrittenUnderABareMountPointBeforeTheFirstLecture
   EXPECT_THAT([&] { bare.claim_id(); },
               ::testing::ThrowsMessage<std::runtime_error>(HasSubstr("convoy lectures begin")));
   EXPECT_TRUE(fs::is_empty(scratch / "bare"));
-  bare.write_identity(Storage::new_identity());
+  MediaFolder(scratch / "bare").write_identity(Storage::new_identity());
   EXPECT_EQ(bare.claim_id(), kFirstIngestedLecture);
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "roles/store/layout_change.h"
 #include "roles/store/operated_store.h"
 #include "roles/store/rocks_disk_fixture.h"
 
@@ -60,6 +61,18 @@ TEST_F(ClockSteps, DisksThatAreReplacedDuringAJumpDoNotBelieveIt) {
     store.world.run_for(5s);
   }
   EXPECT_EQ(store.place(), 1000);
+}
+
+TEST_F(ClockSteps, AShardThatIsAddedDuringAJumpDoesNotBelieveIt) {
+  constexpr std::size_t kKeys = 50;
+  ASSERT_EQ(store.write_many(kKeys), kKeys);
+  const std::vector<Address> added = testing::StoreCluster::shard(1);
+  for (const Address& address : added) store.node(address).retention_days = 30;
+  store.step_clocks_to(kToday + 60);
+  for (const Address& address : added) store.node(address).start();
+  store.run<change_layout>(added, 1U);
+  store.world.run_for(5s);
+  EXPECT_EQ(store.read_many(kKeys), kKeys);
 }
 
 TEST_F(ClockSteps, AfterAJumpThatStandsEachPlaceLastsItsDays) {

@@ -63,11 +63,6 @@ class Shard : public StoreCluster {
     node(address).disk().contents = std::move(contents);
     node(address).start();
   }
-  void stop_in_order(const Address& address) {
-    node(address).prepare_to_stop();
-    world.run_for(1500ms);
-    node(address).stop();
-  }
   bool saves(std::uint64_t sequence) {
     return write_many(kKeys, sequence) == kKeys && read_many(kKeys, sequence) == kKeys;
   }
@@ -101,82 +96,24 @@ TEST(FiveReplicas, AShardWithADeadReplicaSavesOnWhenASecondRestartsUnlessItHasOn
   }
 }
 
-TEST(OrderlyStop, LetsTwoOfThreeServeWithWhatOnlyTheDeadOneSharedAndAnOldDiskLacks) {
-  for (const Day retention_days : {0, 30}) {
-    Shard shard(3);
-    for (auto& [name, node] : shard.nodes) {
-      node.today = 20'000;
-      node.retention_days = retention_days;
-      node.start();
-    }
-    shard.world.run_for(5s);
-    const auto old = shard.node("b0").disk().contents;
-    shard.world.isolate("a0");
-    ASSERT_TRUE(shard.saves(2));
-    shard.stop({"c0"});
-    shard.world.heal_all();
-    shard.stop_in_order("b0");
-    shard.give_disk("b0", old);
-    ASSERT_TRUE(shard.run_until_ready({"b0"}));
-    EXPECT_EQ(shard.read_many(kKeys, 2), kKeys);
-    shard.stop_in_order("a0");
-    shard.start({"a0"});
-    ASSERT_TRUE(shard.run_until_ready({"a0"}));
-    shard.world.run_for(200ms);
-    EXPECT_TRUE(shard.saves(3));
-  }
-}
-
-TEST(OrderlyStop, NoPeerThatMissedTheNextRunSpeaksForALaterOne) {
-  int served_without_one = 0;
+TEST(ThreeReplicas, AReplacedPeerAndAnOldDiskDoNotServeTheOldLayout) {
+  int replaced = 0;
   for (const auto& [away, other] : {std::pair("a0", "c0"), std::pair("c0", "a0")}) {
     Shard shard(3);
-    shard.stop_in_order("b0");
+    shard.stop({"b0"});
     const auto old = shard.node("b0").disk().contents;
     shard.world.isolate(away);
     shard.start({"b0"});
-    if (!shard.run_until_ready({"b0"}, 10s)) continue;
-    ++served_without_one;
+    shard.world.run_for(2s);
+    replaced += shard.run(Replacement{away, "d0", true}).success ? 1 : 0;
     ASSERT_TRUE(shard.saves(2));
-    shard.stop({other, "b0"});
+    shard.stop({other, "b0", "d0"});
     shard.world.run_for(60s);
     shard.world.heal_all();
     shard.give_disk("b0", old);
-    EXPECT_FALSE(shard.run_until_ready({"b0"}, 30s));
+    EXPECT_FALSE(shard.run_until_ready({"b0"}, 30s)) << away;
   }
-  EXPECT_EQ(served_without_one, 1);
-}
-
-Session::Command prepare_and_leave(Session& session, std::vector<Address> voters) {
-  co_await session.find_layout();
-  store::pb::Request request;
-  request.set_prepare(1);
-  co_await session.caller().ask_all(session.now, voters, request);
-  co_return "";
-}
-
-TEST(OrderlyStop, CoversAnOpenVoteOnlyIfTheHeirHasCastItToo) {
-  for (const std::vector<Address>& voters : {std::vector<Address>{"a0", "b0"}, {"b0"}}) {
-    Shard shard(3);
-    shard.stop({"c0"});
-    {
-      const Operator<prepare_and_leave> job(shard.world.host("operator"), shard.seeds(), voters);
-      ASSERT_TRUE(shard.run_until([&] { return job.session().outcome().has_value(); }));
-    }
-    shard.stop_in_order("b0");
-    shard.start({"b0"});
-    EXPECT_EQ(shard.run_until_ready({"b0"}, 30s), voters.size() == 2);
-  }
-}
-
-TEST(OrderlyStop, CoversNoCrashAfterIt) {
-  Shard shard(3);
-  shard.stop({"c0"});
-  shard.stop_in_order("b0");
-  for (const bool serves : {true, false}) {
-    shard.start({"b0"});
-    EXPECT_EQ(shard.run_until_ready({"b0"}, 30s), serves);
-  }
+  EXPECT_EQ(replaced, 2);
 }
 
 TEST(FiveReplicas, ServeAfterAPowerCutFromWhichOneDoesNotReturn) {

@@ -50,9 +50,7 @@ class Storm {
                             cluster_.seeds());
       students_.add_edge(clients_.back().host, clients_.back().store);
     }
-    // A new shard has only its clocks to go by.
-    if (chance(2) && !steps_clocks())
-      changes_.push_back({.name = "add-shard", .start = some_time()});
+    if (chance(2)) changes_.push_back({.name = "add-shard", .start = some_time()});
     if (chance(2)) changes_.push_back({.name = "replace", .start = some_time()});
     if (growing_) changes_.push_back({.name = "grow", .start = some_time()});
     if (changes_.size() >= 2 && chance(2)) changes_.back().start = changes_[0].start + some_while();
@@ -232,7 +230,7 @@ class Storm {
     const std::size_t group = below(groups_.size());
     const Address& address = groups_[group][below(groups_[group].size())];
     if (chance(4)) return hang(cluster_.node(address), 8s);
-    chance(2) ? ambush(group) : stop_in_order(group, address);
+    chance(2) ? ambush(group) : stop_as_a_peer_fails(group, address);
   }
 
   // Every call that begins in the next while takes a good part of `length`.
@@ -242,7 +240,7 @@ class Storm {
   }
 
   // One peer has missed its last writes, and another fails as it stops.
-  void stop_in_order(std::size_t group, const Address& address) {
+  void stop_as_a_peer_fails(std::size_t group, const Address& address) {
     SimulatedStoreNode& node = cluster_.node(address);
     std::vector<Address> peers = groups_[group];
     std::erase(peers, address);
@@ -251,7 +249,6 @@ class Storm {
     snapshots_[address] = {node.disk().contents};
     later([=, this, &node] {
       crash(cluster_.node(peers.back()));
-      node.prepare_to_stop();
       world().at(world().now() + random_between(random(), 0s, 50ms), [=, this, &node] {
         node.start();
         lose_disk(group, address);

@@ -130,7 +130,6 @@ const Catch kCatches[] = {
     {"PlacesCopyTwoOfFive", Bug::kCopyTwoOfFive, 393, Workload::kPlaces},
     {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 6191, Workload::kPlaces},
     {"BelieveClockJumps", Bug::kBelieveClockJumps, 7, Workload::kPlacesUnderClockSteps},
-    {"InheritUncopied", Bug::kInheritUncopied, 346, Workload::kRecordsUnderRareFaults},
     {"AwaitHungDisks", Bug::kAwaitHungDisks, 3, Workload::kRecordsUnderRareFaults},
     {"TrustCutLogs", Bug::kTrustCutLogs, 15, Workload::kRecordsUnderRareFaults},
 };

@@ -22,10 +22,6 @@ void SimulatedStoreNode::stop() {
   replica_.reset();
 }
 
-void SimulatedStoreNode::prepare_to_stop() {
-  if (running()) host_.post({}, [this](Time now) { replica_->prepare_to_stop(now); });
-}
-
 void SimulatedStoreNode::start() {
   stop();
   // Small pages and frequent scrubs, so that a short test with few keys meets both.

@@ -22,8 +22,6 @@ class SimulatedStoreNode {
 
   // Cuts the power: each write that was not yet synced may vanish. Harmless if it is down.
   void stop();
-  // As on SIGTERM. It runs on until `stop`.
-  void prepare_to_stop();
   // Stops it first if it runs.
   void start();
   // From the next start.
