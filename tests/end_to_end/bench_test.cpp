@@ -32,6 +32,7 @@ class Bench : public ProcessTest {
         "ffmpeg -v error -f lavfi -i testsrc=s=320x180:d=" + std::to_string(seconds) + " " + video;
     EXPECT_EQ(std::system(make.c_str()), 0);
     const std::string config = write("convoy.toml", "[library]\nfolder = \"library\"\n");
+    EXPECT_EQ(convoy({"lectures", "begin", "--config", config}).exit_code, 0);
     EXPECT_EQ(convoy({"ingest", video, "--config", config}).exit_code, 0);
     return folder_.path() / "library";
   }

@@ -611,7 +611,7 @@ class InABucket(InAFolder):
     def test_on_a_full_disk_a_teacher_still_lists_trims_and_removes(self):
         folder = self.folder / "small"
         folder.mkdir()
-        launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount -t tmpfs -o size=300m none "$0" && exec "$@"', folder]
+        launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount -t tmpfs -o size=300m none "$0" && mkdir "$0/lectures" && exec "$@"', folder]
         if subprocess.run([*launcher, "true"]).returncode != 0:
             self.skipTest("this user may not mount a small disk")
         with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder), **APART):
@@ -636,7 +636,7 @@ class InABucket(InAFolder):
         folder = self.folder / "tight"
         folder.mkdir()
         with mock.patch.dict(os.environ, CONVOY_LIBRARY_FOLDER=str(folder), **APART):
-            self.restart_with_mount(f"-t tmpfs -o size=300m none {folder}")
+            self.restart_with_mount(f"-t tmpfs -o size=300m none {folder} && mkdir {folder}/lectures")
         disk = Path(f"/proc/{self.studio.pid}/root{folder}")
         (disk / "ids/300000").mkdir(parents=True)
         lecture = self.outcome(self.upload(self.video))["lecture"]

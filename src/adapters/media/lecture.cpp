@@ -211,7 +211,9 @@ void Lecture::follow(const Lecture& before, EditionNumber generation) {
   edition.merge(
       {.number = number, .closed = shuts_out(before, *this) ? number : 0, .recording = cut()},
       generation);
-  if (lineage.empty()) lineage = {before.edition.number};
+  const EditionNumber asked = lineage.empty() ? 0 : lineage.front();
+  lineage = before.lineage.empty() ? std::vector{before.edition.number} : before.lineage;
+  if (asked > lineage.front()) lineage = {asked};
   if (edition.closed == number) lineage.push_back(number);
   if (copies.file == before.copies.file) revision = number;
   edits.push_back(static_cast<std::uint32_t>(number));

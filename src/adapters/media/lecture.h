@@ -144,7 +144,8 @@ struct Lecture {
   // Numbers it as a lecture's first description, in a library of that generation.
   void begin(EditionNumber generation);
   // Numbers it as the description that replaces `before`, in a library of that generation. An edit
-  // may have raised its number, and the new one is above that too.
+  // may have raised its number, and the new one is above that too. It may also have begun its
+  // lineage anew, at a later edition.
   void follow(const Lecture& before, EditionNumber generation);
   // What replaces it when it is removed.
   Lecture removal(EditionNumber generation) const;
