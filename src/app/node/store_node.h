@@ -31,7 +31,6 @@ class StoreNode {
   bool ready() const { return stats().phase == Phase::kServing; }
   ReplicaStats stats() const;
   bool disk_is_slow(Time now) const;
-  void prepare_to_stop();
 
  private:
   struct Parts;

@@ -77,7 +77,8 @@ std::optional<std::string> NodeProbe::obstacle(const std::string& name) const {
 
 bool NodeProbe::awaits_operator(const std::string& name) const {
   const std::string why = obstacle(name).value_or("");
-  return why.starts_with(kDrainingObstacle) || why.starts_with(kForeignLibraryObstacle);
+  return why.starts_with(kDrainingObstacle) || why.starts_with(kForeignLibraryObstacle) ||
+         why.starts_with(kNoLibraryObstacle);
 }
 
 bool NodeProbe::awaits_format(const std::string& name) const {
