@@ -242,7 +242,7 @@ bool Admission::look(Time now) {
   // Full batches halve the packets, which may end the trouble before anybody has to go.
   if (room_.guard() != Shortage::kNone || pressed()) steering_share_ = 0;
   table_.set_steering_share(steering_share_);
-  table_.set_busy(room_.busy());
+  table_.set_busy_for(room_.busy_for());
   table_.sources().set_congested(room_.congested(now));
   return must_shed;
 }

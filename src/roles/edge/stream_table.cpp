@@ -215,7 +215,7 @@ Time StreamTable::poll(Time now) {
 
 void StreamTable::note_delay(Time now) {
   own_delays_.note(now, poll_due_);
-  if (poll_due_ < now - promise::kCoveredDelay && !busy_)
+  if (poll_due_ < now - promise::kCoveredDelay && now - poll_due_ > busy_for_)
     sender_.stats().last_stall = {poll_due_, now};
 }
 

@@ -72,8 +72,8 @@ class StreamTable : SourcePool::Listener {
   void brake(Time now, Viewer& viewer, const wire::Late& late);
   // The share of lone viewers that may go in small messages. The rest steer only in full batches.
   void set_steering_share(double share) { steering_share_ = share; }
-  // While the edge is busy, a long turn is no stall.
-  void set_busy(bool busy) { busy_ = busy; }
+  // As the edge's Room has it.
+  void set_busy_for(Duration time) { busy_for_ = time; }
 
   LinkDebt& debt() const { return sender_.pacer().debt(); }
   SourcePool& sources() { return sources_; }
@@ -142,7 +142,7 @@ class StreamTable : SourcePool::Listener {
   Time poll_due_ = kNever;
   OwnDelays own_delays_;
   Time next_count_;
-  bool busy_ = false;
+  Duration busy_for_{};
   double steering_share_ = 1;
 };
 

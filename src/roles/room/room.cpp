@@ -64,10 +64,6 @@ double Room::link_rate() const {
 
 bool Room::troubled() const { return trouble_ >= kBrief; }
 
-bool Room::busy() const {
-  return usage_.saturated && usage_.processor + usage_.greeting > kBusyProcessor;
-}
-
 Shortage Room::guard() const { return troubled() ? short_of_ : Shortage::kNone; }
 
 bool Room::look(Time now, const Carried& carried) {
@@ -122,6 +118,11 @@ void Room::calibrate(double spared_processor) {
   at_reading_ = *totals_;
   usage_ = gauges_ != nullptr ? gauges_->read(totals_->time) : Usage{};
   measured_ = true;
+  // A burst after a quiet moment saturates no reading.
+  const double ran = usage_.processor + usage_.greeting;
+  busy_for_ = usage_.saturated && ran > kBusyProcessor
+                  ? Duration::max()
+                  : from_seconds(to_seconds(elapsed) * ran / kUsableProcessor);
   const double per_byte = share_of_a_byte(usage_);
   const double per_core = gauges_ != nullptr ? 1 / usage_.cores : 0;
   processor_.calibrate(elapsed, {.done = done.processor,

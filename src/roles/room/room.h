@@ -45,8 +45,8 @@ class Room {
   // Until its gauges have been read, it sets no limit.
   bool measured() const { return measured_; }
   bool troubled() const;
-  // Its own work has just filled the processor, which would explain a long turn.
-  bool busy() const;
+  // Its own work explains a turn that has just been up to this long. A longer one was a stall.
+  Duration busy_for() const { return busy_for_; }
   // It has been short of processor time in the last few seconds, by whoever's doing.
   bool strained() const { return totals_ && totals_->time < strained_until_; }
   // Why newcomers are kept out whatever the load, or kNone.
@@ -106,6 +106,7 @@ class Room {
   Capacity link_;
   Usage usage_;
   bool measured_ = false;
+  Duration busy_for_{};
   std::optional<Totals> totals_;
   Totals at_reading_;
   Totals before_trouble_;

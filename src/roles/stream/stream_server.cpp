@@ -158,6 +158,7 @@ Time StreamServer::poll(Time now) {
 
 void StreamServer::take_turn(Time now) {
   review_room(now);
+  if (!asleep_) note_stall(now);
   opened_this_turn_ = 0;
   ticks_ += 1 + resting_ticks_;
   next_tick_ += kTick * ((now - next_tick_) / kTick + 1);
@@ -285,13 +286,17 @@ Shortage StreamServer::guard(const EdgeLink& edge) const {
   return room_.troubled() ? room_.guard() : edge.way.guard();
 }
 
+void StreamServer::note_stall(Time now) {
+  if (now - next_turn() > std::max(promise::kCoveredDelay, room_.busy_for()))
+    last_stall_ = {next_turn(), now};
+}
+
 // After a freeze the edges have reopened these streams elsewhere, and queued orders are stale.
 // After a shorter stall only they know: one that was paused too is still waiting, and one that gave
 // up has reset its link.
 void StreamServer::drop_edges_after_stall(Time now) {
-  if (asleep_) return;
-  if (now - next_turn() > promise::kCoveredDelay && !room_.busy()) last_stall_ = {next_turn(), now};
-  if (now - next_tick_ <= kEdgeSilence) return;
+  if (asleep_ || now - next_tick_ <= kEdgeSilence) return;
+  note_stall(now);
   spdlog::warn("this process stalled for {:.1f} s: dropping {} streams",
                to_seconds(now - next_tick_), stats_.streams);
   const Time stalled_at = std::exchange(next_tick_, now);

@@ -122,6 +122,7 @@ class StreamServer : public LinkHandler, public Actor {
   void wake(Time now);
   bool can_rest(Time now) const;
   void end_rest(Time now);
+  void note_stall(Time now);
   void drop_edges_after_stall(Time now);
   Edges::iterator drop_edge(Time now, Edges::iterator edge, Duration lost_for = {});
   Shortage tightest() const;
