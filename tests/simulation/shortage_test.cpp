@@ -325,9 +325,9 @@ TEST(Shortage, ALoneEdgeWhoseLinkCollapsesShedsUntilTheRestFit) {
 
 // All edges lose most of their cores. Each stalls in turn, and its viewers come to the others as
 // victims. This counts those who are still cut off from 15 s later, in three runs.
-std::uint64_t cut_short_long_after_a_collapse() {
+std::uint64_t cut_short_long_after_a_collapse(std::uint32_t first_seed = 1) {
   std::uint64_t count = 0;
-  for (const std::uint32_t seed : {1, 2, 3}) {
+  for (const std::uint32_t seed : {first_seed, first_seed + 1, first_seed + 2}) {
     Crowded crowded(kEdgeCore, kNodes, 3, seed);
     for (Node& edge : crowded.cluster.edges) crowded.leave(edge, 0.3);
     crowded.simulation.run_until(kEvent + 15s);
@@ -343,8 +343,11 @@ TEST(Shortage, CollapsedEdgesDoNotKeepTakingEverybodyBack) {
   EXPECT_LT(cut_short_long_after_a_collapse(), kNodes * kNodeHolds);
 }
 
+// It shows in about one run of five.
 TEST(KnownBug, CollapsedEdgesHaveNotSettledAfterFifteenSeconds) {
-  const std::uint64_t cut_short = cut_short_long_after_a_collapse();
+  std::uint64_t cut_short = 0;
+  for (std::uint32_t seed = 1; seed <= 36 && cut_short == 0; seed += 3)
+    cut_short = cut_short_long_after_a_collapse(seed);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cut_short, 0), "cut_short");
 }
 

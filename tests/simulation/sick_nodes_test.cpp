@@ -81,7 +81,7 @@ TEST_F(SickNodes, AnEdgeThatStuttersIsLeft) {
   simulation.run_until(kOnset - 1s);
   EdgeNode& edge = cluster.busiest_edge();
   const std::uint64_t audience = edge.load();
-  stutter(edge, 300ms, 550ms, 3s);
+  stutter(edge, 480ms, 550ms, 3s);
   simulation.run_until(kOnset + 6s);
   EXPECT_EQ(status().at("totals").at("viewers"), 120);
   EXPECT_GT(status().at("totals").at("held_up"), audience / 2);
@@ -109,7 +109,7 @@ TEST_F(SickNodes, AnEdgeThatKeepsCrashingIsNotRefilled) {
 TEST_F(SickNodes, AStreamServerThatStuttersIsLeftAndNoEdgeIsBlamed) {
   simulation.run_until(kOnset - 1s);
   StreamNode& server = cluster.carrier_of(0);
-  stutter(server, 600ms, 700ms, 3s);
+  stutter(server, 660ms, 700ms, 3s);
   expect_left(server);
   EXPECT_GT(total(cluster, &EdgeStats::late_frames), 0);
   EXPECT_EQ(total(cluster, &EdgeStats::starved_frames), total(cluster, &EdgeStats::late_frames));

@@ -428,7 +428,7 @@ control::Report Member::make_report(Time now) {
   reported_share_ = load.booked_share();
   const auto streams = source_.streams ? source_.streams(now) : std::vector<StreamSample>{};
   control::Report report = control::encode(summarise_load(cluster_clock(now), load, streams));
-  idle_ = load.used == 0;
+  idle_ = load.used == 0 && !load.strained;
   note_stall(load.last_stall);
   report.set_stall_ms(std::min<Duration>(std::exchange(unreported_stall_, {}), 1h) / 1ms);
   add_watched(report, watched_, streams);

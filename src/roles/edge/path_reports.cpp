@@ -11,6 +11,8 @@ constexpr std::size_t kMostHolds = 2 * promise::most_frames_in_window(kSpeeds.ba
 constexpr Duration kDelayedAcknowledgement = 40ms;
 // Each change makes the planner look at the stream again.
 constexpr Duration kShortcutStep = 2 * promise::kQuickestPathDoubt;
+// A player reports every 3 s, and its report takes a while to come.
+constexpr Duration kReportSpans = 4s;
 constexpr Duration kMostToGain = 3s;
 // Of a fast stream, whatever its batches.
 constexpr double kUsualGain = 0.04;
@@ -33,11 +35,16 @@ void PathReports::note_loss(Time at) {
     rough_until_ = at + wire::kRoughSpell;
 }
 
-void PathReports::on_report(Time now, const wire::Late& late) {
+void PathReports::on_report(Time now, const wire::Late& late, const OwnDelays& own) {
+  const auto own_before = [&own](Time sent) {
+    return own.worst_between(sent - kReportSpans, sent);
+  };
   unsettled_until_ = now + promise::kRateWindow;
   if (!late.losses_ago.empty()) delayed_at_ = Time::min();
-  for (const Duration ago : late.losses_ago) note_loss(now - ago);
-  if (late.worst >= wire::kDelayOfALoss) note_loss(now);
+  for (const Duration ago : late.losses_ago) {
+    if (own_before(now - ago) == 0s) note_loss(now - ago);
+  }
+  if (late.worst >= own_before(now) + wire::kDelayOfALoss) note_loss(now);
   if (late.worst > promise::kCoveredDelay) held_up_until_ = now + promise::kRateWindow;
   brake_.forget_until(now);
   for (std::size_t i = 0; i < late.hold.size() && brake_.size() < kMostHolds; ++i) {

@@ -4,6 +4,7 @@
 #include "merging/planner/budget.h"
 #include "protocol/wire/viewer_messages.h"
 #include "roles/edge/brake.h"
+#include "roles/edge/own_delays.h"
 #include "roles/edge/schedule.h"
 
 namespace convoy {
@@ -14,8 +15,10 @@ class PathReports {
  public:
   // The play is admitted. Its frames start a new run, unless it continues a stream.
   void begin_run(const wire::Play& play);
-  // Takes what needs no stream, as holds come before the play that they are for.
-  void on_report(Time now, const wire::Late& late);
+  // Takes what needs no stream, as holds come before the play that they are for. What the edge's
+  // own delays explain is not held against the path: that would shorten messages, and so add to the
+  // edge's work just when it is behind.
+  void on_report(Time now, const wire::Late& late, const OwnDelays& own);
   // `next` is the viewer's next frame, on a stream with this schedule and speed.
   void brake_late_frames(Time now, const wire::Late& late, Frame next, const Schedule& schedule,
                          SpeedPercent speed);

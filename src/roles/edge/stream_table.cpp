@@ -146,7 +146,7 @@ void StreamTable::run_steady(Time now, SharedStream& stream, Time from) {
 
 void StreamTable::brake(Time now, Viewer& viewer, const wire::Late& late) {
   SharedStream* stream = viewer.seat.stream();
-  viewer.path.on_report(now, late);
+  viewer.path.on_report(now, late, own_delays_);
   if (stream == nullptr) return;
   if (stream->scheduled()) {
     viewer.path.brake_late_frames(now, late, stream->next_for(viewer), stream->schedule(),

@@ -6,7 +6,6 @@
 #include "merging/planner/merge_group.h"
 #include "roles/edge/deadlines.h"
 #include "roles/edge/edge_rules.h"
-#include "roles/edge/own_delays.h"
 #include "roles/edge/shared_stream.h"
 #include "roles/edge/source_pool.h"
 
