@@ -146,7 +146,7 @@ void StreamTable::run_steady(Time now, SharedStream& stream, Time from) {
 
 void StreamTable::brake(Time now, Viewer& viewer, const wire::Late& late) {
   SharedStream* stream = viewer.seat.stream();
-  viewer.path.on_report(now, late);
+  viewer.path.on_report(now, late, own_delays_);
   if (stream == nullptr) return;
   if (stream->scheduled()) {
     viewer.path.brake_late_frames(now, late, stream->next_for(viewer), stream->schedule(),
@@ -215,7 +215,7 @@ Time StreamTable::poll(Time now) {
 
 void StreamTable::note_delay(Time now) {
   own_delays_.note(now, poll_due_);
-  if (poll_due_ < now - promise::kCoveredDelay && !busy_)
+  if (poll_due_ < now - promise::kCoveredDelay && now - poll_due_ > busy_for_)
     sender_.stats().last_stall = {poll_due_, now};
 }
 
