@@ -273,9 +273,12 @@ test("it needs nothing more from the player's own edge after a WebSocket has fai
 });
 
 async function storedFrames({ page }: Viewer): Promise<number[]> {
-  return page.evaluate(
-    `player.api.start(${lecture}, 100).then(({ places }) => places.map(({ frame }) => frame))`,
+  // On a crowded machine the store may be too slow for one look.
+  await until(
+    page,
+    `player.api.start(${lecture}, 100).then(({ places }) => (window.kept = places))`,
   );
+  return page.evaluate("kept.map(({ frame }) => frame)");
 }
 
 /** HLS plays and has saved, and goes on until the page sets `allowed`. */
@@ -291,7 +294,7 @@ test("a browser with no decoders saves its place and what it has played", async 
   await loadedAt(viewer);
   assert.deepEqual(await storedFrames(viewer), []);
   const { page } = viewer;
-  const watched = `player.api.json("places?lectures=${lecture}").then(({ places }) => !!places[${lecture}].watched)`;
+  const watched = `player.api.json("places?lectures=${lecture}").then(({ places }) => !!places[${lecture}]?.watched)`;
   await page.evaluate("player.play()");
   await until(page, "player.plain.saver.acknowledged");
   await page.evaluate("player.currentTime = 59");

@@ -214,7 +214,7 @@ test("a finished lecture stays watched when its card is pressed, and after a loo
 });
 
 test("viewings on two devices add up to a watched lecture", async (t) => {
-  await playUntil(await open(t, `lecture=${brief}`, "eli"), 4);
+  await playUntil(await open(t, `lecture=${brief}`, "eli"), 2);
   await progressOf(await open(t, "", "eli"), brief)
     .getByText("left")
     .waitFor();
