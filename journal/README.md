@@ -92,7 +92,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Five replicas](five-replicas.md) | Whom a replica copies, growing from three, and the check of the files |
 | [Late claims](late-claims.md) | Viewings were ordered by their admission. **Replaced** by [tickets](ownership.md) |
 | [Ownership](ownership.md) | A ticket gives the position to the device that is playing, and every save must carry one. **Replaced** in part by [kept places](kept-places.md) |
-| [Kept places](kept-places.md) | A record is a list of up to four places under a revision. Lines and tombstones lose saves |
+| [Kept places](kept-places.md) | A record is a list of up to four places under a revision. Lines and tombstones lose saves. **Replaced** by [rows](rows.md) |
+| [Rows](rows.md) | A viewing writes only its own row, in one write, and what to offer is decided on reading |
 | [Catching up](store-catch-up.md) | Follow the peers' logs. Comparing everything, the first design, stays for new disks and the hourly repair |
 | [Damaged replicas](damaged-replicas.md) | Copy all that the files still show into a new database, then catch up |
 | [Layout changes](store-layout-changes.md) | The command copies keys like any client, and Paxos numbers the layouts |
