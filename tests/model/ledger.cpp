@@ -130,14 +130,15 @@ void Ledger::on_write_ended(Id id) {
 }
 
 // A press that is still to be answered is dated by its save, which may be that long on the way.
+// Another store's erasure may be in the future, and then no date helps.
 void Ledger::on_erasure_began(Time now) {
   erasing_ = may_refuse_ = true;
   floor_ = {.erased = floor_.erased,
             .erasures = floor_.erasures + 1,
             .finished_erasure = floor_.finished_erasure};
   for (const auto& [id, viewing] : viewings_) {
-    if (right_clocks_ && (viewing.press_answered || viewing.pressed_at + promise::kRecovery < now))
-      condemned_.insert(id);
+    const bool dated = foreign_.empty() && viewing.pressed_at + promise::kRecovery < now;
+    if (right_clocks_ && (viewing.press_answered || dated)) condemned_.insert(id);
   }
 }
 
@@ -250,6 +251,7 @@ void Ledger::check_order(const Floor& floor, const Places& offers) {
 
 void Ledger::check_erased(const Floor& floor, const PositionRecord& record) {
   for (const Id id : floor.erased) {
+    if (!right_clocks_) break;
     if (floor_.erased.contains(id) &&
         (record.row_of(id) != nullptr || record.mark_of(id) != nullptr))
       complain(fmt::format("viewing {} is stored after an erasure, with no press", id));

@@ -57,6 +57,7 @@ class Ledger {
   void allow_lag() { in_step_ = false; }
   // Then no date can tell whether a press came before an erasure.
   void allow_wrong_clocks() { in_step_ = right_clocks_ = false; }
+  bool has_right_clocks() const { return right_clocks_; }
 
   void complain(std::string problem);
   const std::vector<std::string>& problems() const { return problems_; }

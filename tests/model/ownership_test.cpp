@@ -43,6 +43,7 @@ struct Totals {
   // These count races.
   std::uint64_t capped = 0;
   std::uint64_t pushed_out = 0;
+  std::uint64_t misled = 0;  // By a clock.
   std::uint64_t misordered = 0;
   std::uint64_t growths = 0;  // That ended while the devices still raced.
   std::vector<std::string> problems;
@@ -152,6 +153,7 @@ class Race {
     totals.restores += office_ ? office_->restores : 0;
     totals.capped += counts.capped ? 1 : 0;
     totals.pushed_out += counts.pushed_out ? 1 : 0;
+    totals.misled += ledger_.has_right_clocks() ? 0 : 1;
     totals.misordered += counts.misordered ? 1 : 0;
   }
 
@@ -278,7 +280,8 @@ class Race {
       if (device.admitted()) device.pause();
     }
     // By wrong clocks, a claim that is still on its way may seem the later one.
-    if (conditions_.clocks_step) world_.run_for(10s);
+    // Erasures that follow each other are each dated a second later.
+    if (!ledger_.has_right_clocks() || office_) world_.run_for(10s);
     if (lone.admitted()) {
       lone.press();
       lone.reconnect(any_edge(), chance(2));
@@ -345,16 +348,18 @@ class Ownership : public ::testing::Test {
     fmt::print(
         "{} races: {} failed. {} saves were first, {} kept and {} refused. {} takeovers, {} "
         "erasures, {} restores. "
-        "Races with a place pushed out: {}, a row capped: {}, growth: {}, a wrong order: {}\n",
+        "Races with a place pushed out: {}, a row capped: {}, growth: {}, a wrong order: {}, a "
+        "wrong clock: {}\n",
         seeds, totals.problems.size(), totals.first, totals.kept, totals.refused, totals.takeovers,
         totals.erasures, totals.restores, totals.pushed_out, totals.capped, totals.growths,
-        totals.misordered);
+        totals.misordered, totals.misled);
     EXPECT_THAT(totals.problems, ::testing::IsEmpty())
         << "replay with CONVOY_MODEL_FIRST_SEED, CONVOY_MODEL_SEEDS=1 and SPDLOG_LEVEL=debug";
     // A rule that always gave way would lose nothing either.
     EXPECT_GE(totals.takeovers, seeds / 2);
     EXPECT_GE(totals.kept, seeds / 2);
     EXPECT_GE(totals.capped, seeds / 50);
+    EXPECT_LE(totals.misled, conditions.clocks_step ? seeds : (seeds + 1) / 2);
   }
 
   std::uint32_t seeds = setting("CONVOY_MODEL_SEEDS", kSeeds);

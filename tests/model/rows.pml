@@ -8,6 +8,7 @@
  * times or never, and either may be merged into the other at any time.
  *
  * Clocks are right, every viewing has a browser of its own, and play is either none or enough.
+ * journal/rows-checked.md has the bounds, and what lies beyond them.
  */
 
 #ifndef VIEWINGS
@@ -47,11 +48,10 @@
 #define CAP_THE_OLDEST 5
 #define CAP_WITHOUT_A_MARK 6
 #define FORGET_THE_SOURCES_PLAY 7
-#define TRUST_A_LAGGING_CAP 8
-#define KEEP_MARKS_BY_THEIR_TIME 9
-#define SAVE_AFTER_AN_ERASURE 10
-#define RANK_A_RESTORED_ROW 11
-#define KEEP_ONLY_THE_LAST_PLAY 12
+#define KEEP_MARKS_BY_THEIR_TIME 8
+#define SAVE_AFTER_AN_ERASURE 9
+#define RANK_A_RESTORED_ROW 10
+#define KEEP_ONLY_THE_LAST_PLAY 11
 #ifndef BUG
 #define BUG NO_BUG
 #endif
@@ -119,8 +119,7 @@ inline clear_mark(r, x) {
 
 #define HAS_MARK(r, v, since) (MARK(r, v).time != 0 && \
   (BUG == KEEP_MARKS_BY_THEIR_TIME -> MARK(r, v).time > since : MARK(r, v).generation >= since))
-#define DROPPED(r, v, by) (ROW(r, v).sequence <= MARK(by, v).dropped && \
-                           (COVERS(r, v, by) || BUG == TRUST_A_LAGGING_CAP))
+#define DROPPED(r, v, by) (ROW(r, v).sequence <= MARK(by, v).dropped && COVERS(r, v, by))
 #define HAS_ROW(r, v, by) (ROW(r, v).sequence != 0 && ROW(r, v).generation >= record[by].generation && \
                            !DROPPED(r, v, by))
 

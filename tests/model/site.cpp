@@ -75,6 +75,12 @@ void Site::submit(Time now, Request request, Callback done) {
   client_.value().submit(now, std::move(request), judged);
 }
 
+// An edge that has just started has only its own, until two replicas have told theirs.
+WallTime Site::clock(Time now, const PositionKey& key) const {
+  if (clock_error != 0s && least_clock(now, key) == 0) ledger_.allow_wrong_clocks();
+  return client_.value().agreed_epoch(now, key, true_time(world_) + clock_error / 1us);
+}
+
 void Site::plant_bug(PlaceUpdate& update) const {
   switch (bug_) {
     case Bug::kNone:

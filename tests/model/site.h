@@ -45,9 +45,7 @@ class Site : private PositionStore {
  private:
   void hurry() override { client_.value().hurry(); }
   void submit(Time now, Request request, Callback done) override;
-  WallTime clock(Time now, const PositionKey& key) const override {
-    return client_.value().agreed_epoch(now, key, true_time(world_) + clock_error / 1us);
-  }
+  WallTime clock(Time now, const PositionKey& key) const override;
   WallTime least_clock(Time now, const PositionKey& key) const override {
     return client_.value().agreed_epoch(now, key, 0);
   }

@@ -212,7 +212,11 @@ std::uint64_t rewinds_with_slow_replicas(ZoneFault fault, Duration each) {
   };
   simulation.at(7s, [&] { take(each); });
   simulation.at(10s, [&] { cluster.strike_zone(kLargestZone, fault); });
-  simulation.at(14s, [&] { take(0s); });
+  simulation.at(14s, [&] {
+    take(0s);
+    // A turn is charged in full when it begins, and would outlast the shortage by up to 13 s.
+    for (Node& replica : cluster.replicas) replica.host().finish_turn();
+  });
   simulation.run_until(20s);
   const std::uint64_t unsaved = total(cluster, &EdgeStats::unsaved);
   simulation.run_until(29s);

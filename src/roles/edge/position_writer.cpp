@@ -26,7 +26,7 @@ void PositionWriter::save(Time now, const wire::Save& save, bool with_play) {
   if (!busy_) answer_by_ = now + promise::kLongestSave - promise::kCoveredDelay;
   // The student's next start, on any device, should find a new viewing's place.
   if (save.awaited || save.interrupted || in_haste_ || saves_.is_new()) hurry();
-  if (!busy_) begin_next(now);
+  if (!busy_ || (in_haste_ && written_as_ != PositionStore::Urgency::kVictim)) begin_next(now);
 }
 
 void PositionWriter::hurry() {
@@ -55,11 +55,14 @@ void PositionWriter::begin_next(Time now) {
 }
 
 void PositionWriter::write(Time now) {
-  store_.submit(now, {saves_.key(), saves_.update_for(now, in_hand_), urgency()},
-                std::bind_front(&PositionWriter::finish, shared_from_this()));
+  written_as_ = urgency();
+  store_.submit(now, {saves_.key(), saves_.update_for(now, in_hand_), written_as_},
+                std::bind_front(&PositionWriter::finish, shared_from_this(), ++writes_));
 }
 
-void PositionWriter::finish(Time now, const PositionStore::Result& result) {
+void PositionWriter::finish(std::uint64_t write_number, Time now,
+                            const PositionStore::Result& result) {
+  if (write_number != writes_) return;
   // A victim does not wait for that: the next save brings it.
   if (!in_haste_ && saves_.renews_rank(now, result)) return write(now);
   static const PositionRecord nothing;

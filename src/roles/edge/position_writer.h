@@ -25,7 +25,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   // `saved` is the stored place from which a play with no frame continues.
   void on_admitted(const wire::Play& play, std::optional<Frame> saved, const LectureInfo& lecture);
-  // One save is in hand at a time, and only the newest waits behind it.
+  // One save is in hand at a time, and only the newest waits behind it. A victim's does not wait
+  // behind another kind, which then gets no answer.
   void save(Time now, const wire::Save& save, bool with_play = false);
   // The saves that it has now wait for no gathering.
   void hurry();
@@ -38,13 +39,15 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   PositionStore::Urgency urgency() const;
   void begin_next(Time now);
   void write(Time now);
-  void finish(Time now, const PositionStore::Result& result);
+  void finish(std::uint64_t write_number, Time now, const PositionStore::Result& result);
 
   PositionStore& store_;
   Saves saves_;
   Answer answer_;
   DatedSave in_hand_;
   std::optional<DatedSave> waiting_;
+  std::uint64_t writes_ = 0;
+  PositionStore::Urgency written_as_{};  // The latest of them.
   Time answer_by_ = Time::min();
   PositionStore::Failure failure_{};
   bool busy_ = false;

@@ -49,6 +49,14 @@ void Host::wake() {
   poll_at(world_.now());
 }
 
+void Host::finish_turn() {
+  busy_until_ = world_.now();
+  for (const auto& [link, handler] : links_) {
+    if (world_.pipes_.contains(link ^ 1)) world_.held_.insert(link ^ 1);
+  }
+  if (!frozen_) wake();
+}
+
 void Host::set_reading(bool reading) {
   reading_ = reading;
   world_.retry_held();

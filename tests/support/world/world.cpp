@@ -134,7 +134,11 @@ bool World::is_ready(LinkId sender, Pipe& pipe) {
     return false;
   }
   const Time ready = std::max(pipe.packets.front().arrival, pipe.to->busy_until_);
-  if (ready > now_) at(ready, [this, sender] { pump(sender); });
+  // Host::finish_turn may empty and close it before then.
+  if (ready > now_)
+    at(ready, [this, sender] {
+      if (pipes_.contains(sender)) pump(sender);
+    });
   return ready <= now_;
 }
 

@@ -42,6 +42,8 @@ class Host : public Network {
   void kill();
   void freeze() { frozen_ = true; }
   void wake();
+  // What is left of the work in hand takes no time.
+  void finish_turn();
   // The process runs on, but what is sent to it piles up at the senders.
   void set_reading(bool reading);
   // Likewise, but the process knows that it is behind with its reading.
