@@ -58,6 +58,7 @@ class Device(Viewer):
             if (answer := self.answer())["type"] == "saved":
                 return
             require(answer["type"] == "ticket", f"the only device that plays got {answer}")
+            self.epoch = answer["epoch"]
         require(False, f"no acknowledgement after {MOST_TICKETS} tickets")
 
     def go_on(self, position: int) -> Message:
@@ -108,6 +109,7 @@ def tabs_that_leave(stage: Stage, edges: list[str]) -> str:
             with closing(Device(cluster, "tabs", edge, viewing=owner.viewing)) as tab:
                 require(tab.viewing != owner.viewing, "two tabs got one id")
                 claim = tab.write(40000 + number, claim=True)
+                time.sleep(0.2)  # Longer than the edges' clocks differ.
                 answer = owner.go_on(901 + number)
                 require(answer["type"] == "saved", f"beside the tabs, the owner got {answer}")
                 time.sleep(0.2)  # For the replica that the quorum did not wait for.
