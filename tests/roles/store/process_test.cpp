@@ -370,7 +370,11 @@ TEST(OldFolder, ConvoyUpStartsItAsItIsWithEveryPosition) {
   ASSERT_THAT(studios, ::testing::MatchesRegex(R"(\["http://[0-9.:]+"\])"));
   const std::string course = studios.substr(2, studios.size() - 4) + "/v1/studio/course";
   EXPECT_EQ(net::fetch_blocking({.url = course}).response.value().status, 401);
-  EXPECT_EQ(read_file(home / "convoy.toml"), read_file(SAMPLES "/up-0.4.0/convoy.toml"));
+  // Its own etcd has no certificates, so commands need that one setting.
+  fs::copy(SAMPLES "/up-0.4.0/convoy.toml", home / "before.toml");
+  Config expected = load_config(home / "before.toml");
+  expected.etcd.allow_open = true;
+  EXPECT_EQ(read_file(home / "convoy.toml"), format_config(expected, home));
   up.signal(SIGINT);
   EXPECT_EQ(up.wait(), 0);
 }
