@@ -85,7 +85,9 @@ function write(note: string): void {
     // No Sign out under another site can reach a partitioned cookie. So only a frame that is denied
     // the site's own has one.
     if (inCookies().length > 1) document.cookie = `${cookie}; Partitioned; Max-Age=0`;
-    if (!inCookies().includes(note)) document.cookie = `${cookie}; Partitioned`;
+    // A tab that does not find its own note has found another tab's.
+    const framed = globalThis.top !== globalThis.self;
+    if (framed && !inCookies().includes(note)) document.cookie = `${cookie}; Partitioned`;
     if (inCookies().length === 0) localStorage.setItem(NAME, note);
   } catch {
     // The sign-in then lasts as long as its page.

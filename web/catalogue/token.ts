@@ -14,6 +14,8 @@ const ASK_TABS_MS = 2000;
 const ASK_AGAIN_MS = 100;
 const RETRY_MS = 1000;
 const WATCH_MS = 1000;
+// So long after a link has opened, another tab's reservation for it may still come to light.
+const CROSSING_MS = 5000;
 
 /** Between the site's open pages. An answer has the token. */
 interface Word {
@@ -129,7 +131,12 @@ function markLinks(name: string): void {
 }
 
 /** Answers new tabs, and gives the page up once another student has signed in. */
-function watchOver(token: string): void {
+function watchOver(token: string, justArrived: boolean): void {
+  const crossingEnds = justArrived ? Date.now() + CROSSING_MS : 0;
+  const isOver = (): boolean => {
+    if (Date.now() < crossingEnds && !SIGNED_OUT.aborted && isReservedFor(token)) makeLatest(token);
+    return isLatest(token) === false;
+  };
   const name = crypto.getRandomValues(new Uint32Array(4)).join("-");
   markLinks(name);
   const leave = (): void => {
@@ -141,7 +148,7 @@ function watchOver(token: string): void {
   let [key] = keysOfLatest();
   const check = (): void => {
     if (SIGNED_OUT.aborted) return;
-    if (isLatest(token) === false) return leave();
+    if (isOver()) return leave();
     if (key === keysOfLatest()[0]) return;
     // Two tabs that sign in together may each make a key, and only one of them stays.
     [key] = keysOfLatest();
@@ -152,7 +159,7 @@ function watchOver(token: string): void {
   if (!channel) return;
   channel.onmessage = ({ data }: MessageEvent<Word>) => {
     const { question } = data;
-    if (data.token || isLatest(token) === false) return;
+    if (data.token || isOver()) return;
     if (question === name || cameFrom(question, token)) tell({ question, token });
   };
 }
@@ -190,7 +197,7 @@ export async function findSignIn(say: (text: string) => void): Promise<SignIn> {
   if (arrived) makeLatest(arrived);
   const token = arrived || (await keptToken());
   if (token) {
-    watchOver(token);
+    watchOver(token, Boolean(link && arrived));
     await keepToken(token);
     if (arrived) passOn();
   } else {

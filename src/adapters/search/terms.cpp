@@ -103,8 +103,9 @@ std::vector<Unit> units_in(std::string_view words) {
 std::string terms_in(const std::string& word) {
   std::string parts = word;
   for (const char* apostrophe : {"'", "’"}) boost::replace_all(parts, apostrophe, " ");
+  if (parts != word) parts = word + ' ' + parts;
   std::string terms;
-  for (const Unit& unit : units_in(parts == word ? word : word + ' ' + parts)) {
+  for (const Unit& unit : units_in(parts)) {
     for (const std::string& term : unit) terms += term + ' ';
     if (unit.size() > 1) terms += boost::join(unit, "") + ' ';
   }

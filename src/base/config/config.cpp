@@ -237,9 +237,8 @@ void apply_variable(std::string_view section, const char* key, Value& value, Rul
   const char* text = std::getenv(name.c_str());
   if (text == nullptr) return;
   std::ostringstream line;
-  if constexpr (std::is_constructible_v<Value, std::string>) {
-    line << toml::table{{key, text}};
-  } else if ((std::is_same_v<Rule, ListOrAll> || ...) && std::string_view(text) == "all") {
+  const bool is_all = (std::is_same_v<Rule, ListOrAll> || ...) && std::string_view(text) == "all";
+  if (std::is_constructible_v<Value, std::string> || is_all) {
     line << toml::table{{key, text}};
   } else {
     if (requires { value.front(); } && !boost::trim_copy(std::string(text)).starts_with('[')) {

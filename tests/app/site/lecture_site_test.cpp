@@ -242,6 +242,7 @@ TEST_F(LectureSiteTest, SearchIgnoresCaseAccentsFormOrderAndBlanks) {
       {"Newton’s laws (C++)", {"newton's", "newtons c++"}},
       {"E-mail in the U.S.A.", {"email", "usa", "e-mail"}},
       {"線形代数 ＡＢＣ", {"代数 abc"}},
+      {"其中。国家", {"国家", "其中。国家"}},
       {"مُقَدِّمَة", {"مقدمة"}}};
   for (const auto& [title, queries] : cases) publish(1, {.title = title});
   const LectureId in_course = publish(1, {.title = "Week 1", .courses = {"17", "MAT-204"}});
@@ -252,6 +253,7 @@ TEST_F(LectureSiteTest, SearchIgnoresCaseAccentsFormOrderAndBlanks) {
     ++id;
   }
   EXPECT_THAT(listed({{"title", "algebra week"}}), ElementsAre());
+  EXPECT_THAT(listed({{"title", "中国"}}), ElementsAre());
   EXPECT_THAT(listed({{"title", "mat 204 week"}}), ElementsAre(in_course));
   EXPECT_THAT(listed({{"course", "MAT-204"}}), ElementsAre(in_course));
 }

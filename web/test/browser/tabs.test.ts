@@ -195,6 +195,18 @@ test("one link opens in two tabs, until the next student signs in", async (t) =>
   await expectNobody(await openTab(device, link), /^This link has been used/);
 });
 
+test("a tab's reservation that crosses the other tab's sign-in signs neither out", async (t) => {
+  const device = await newDevice(t);
+  await device.addInitScript("{ const now = Date.now(); Date.now = () => now; }");
+  const link = await linkFor("ada");
+  const first = await openTab(device, link);
+  await expectStudent(first, "ada");
+  await first.evaluate(`document.cookie =
+    "convoy-latest=for" + /convoy-latest=(\\d+)/.exec(document.cookie)[1] + "; Secure; SameSite=None"`);
+  await expectStudent(await openTab(device, link), "ada");
+  await expectStudent(first, "ada");
+});
+
 test("a second tab asks again if the first was not yet listening", async (t) => {
   const device = await newDevice(t);
   const link = (await cluster.convoy("token", "ada", "--link")).replace("#", "?lecture=3#");
