@@ -20,6 +20,24 @@ All hold, and all 15 planted bugs are caught. Clocks are right, browsers all dif
 With lag, glances, the cap and **four** saves it does not hold, after 7 million states. The quorum's cap takes a row, and the lagging replica brings back that viewing's earlier save, which it has dated later.
 An old place is then offered, as a glance. The search stops there, so those bounds are not checked for anything else.
 
+## 100,000 races
+
+```sh
+CONVOY_MODEL_FIRST_SEED=1000 CONVOY_MODEL_SEEDS=20000 build/ownership_test
+```
+
+No race lost a place, and each of the seven planted bugs is caught within 339 races.
+
+| 20,000 races with | Acknowledged saves | Races that met the cap | Misordered under lag | Failed |
+|---|---|---|---|---|
+| Replicas in step | 447,540 | 6,416 | | 1 |
+| Outages of the store | 468,574 | 6,472 | 0 | 0 |
+| Growth from three replicas to five | 462,419 | 6,474 | 1 | 0 |
+| 17,892 erasures and 29,444 restores | 408,690 | 4,652 | 0 | 0 |
+| Those, and clock steps | 410,522 | 4,685 | Not counted | 0 |
+
+The failure is seed 17911, and is still there. A pause and another device's press came in the same moment, and the pause's edge dated it 5 ms after the press, so it went first. Both places are offered.
+
 ## What was found before release
 
 | By | Flaw | Cure |
