@@ -48,7 +48,8 @@ function notes(): { mark?: string; key?: string }[] {
 
 /** Undefined if the browser keeps no word of anyone, as after it has been closed. */
 export function isLatest(token?: string): boolean | undefined {
-  return hasMark(markOf(token));
+  const mark = markOf(token);
+  return hasMark(`first${mark}`) ? undefined : hasMark(mark);
 }
 
 function hasMark(wanted: string): boolean | undefined {
@@ -61,8 +62,16 @@ export function reserveFor(link: string): void {
   write(`for${markOf(link)}`);
 }
 
+/**
+ * The same, in a browser that knew of nobody. It may land just after another tab's sign-in by the
+ * same link, so for that student it counts as no word at all.
+ */
+export function reserveEmptyFor(link: string): void {
+  write(`first${markOf(link)}`);
+}
+
 export function isReservedFor(link: string): boolean {
-  return hasMark(`for${markOf(link)}`) === true;
+  return ["for", "first"].some((kind) => hasMark(kind + markOf(link)));
 }
 
 /** A frame may see two, each in a cookie. They are gone once somebody else, or nobody, is latest. */

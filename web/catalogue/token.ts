@@ -3,7 +3,14 @@ import { openChannel } from "../player/storage.js";
 import { messageForSignIn } from "../player/ui/messages.js";
 import { WORDS } from "../player/words/words.js";
 import { dropTokens, keepToken, keptToken, passOn } from "./kept-tokens.js";
-import { isLatest, isReservedFor, keysOfLatest, makeLatest, reserveFor } from "./latest-student.js";
+import {
+  isLatest,
+  isReservedFor,
+  keysOfLatest,
+  makeLatest,
+  reserveEmptyFor,
+  reserveFor,
+} from "./latest-student.js";
 import { takeLaunch } from "./launch-handover.js";
 import { setParameter } from "./page.js";
 
@@ -14,8 +21,6 @@ const ASK_TABS_MS = 2000;
 const ASK_AGAIN_MS = 100;
 const RETRY_MS = 1000;
 const WATCH_MS = 1000;
-// So long after a link has opened, another tab's reservation for it may still come to light.
-const CROSSING_MS = 5000;
 
 /** Between the site's open pages. An answer has the token. */
 interface Word {
@@ -102,14 +107,14 @@ async function openLink(link: string, say: (text: string) => void): Promise<stri
   const kept = await keptToken();
   if (kept && cameFrom(link, kept)) return kept;
   // Even if the link is refused, somebody else is at the browser.
-  if (isLatest(link) === false) reserveFor(link);
+  if (isLatest(link) === false && !isReservedFor(link)) reserveFor(link);
   // The wait may be long enough for a Sign out, or for the next student to come.
   const giveWay = (): void => {
     if (isLatest(link) === false && !isReservedFor(link))
       throw new Error(isLatest() ? WORDS.openFromCourse : WORDS.somebodyElse);
   };
   const token = await exchange(link, () => {
-    if (isLatest(link) === undefined) reserveFor(link);
+    if (isLatest(link) === undefined && !isReservedFor(link)) reserveEmptyFor(link);
     giveWay();
     say(WORDS.checkingLink);
   });
@@ -131,12 +136,7 @@ function markLinks(name: string): void {
 }
 
 /** Answers new tabs, and gives the page up once another student has signed in. */
-function watchOver(token: string, justArrived: boolean): void {
-  const crossingEnds = justArrived ? Date.now() + CROSSING_MS : 0;
-  const isOver = (): boolean => {
-    if (Date.now() < crossingEnds && !SIGNED_OUT.aborted && isReservedFor(token)) makeLatest(token);
-    return isLatest(token) === false;
-  };
+function watchOver(token: string): void {
   const name = crypto.getRandomValues(new Uint32Array(4)).join("-");
   markLinks(name);
   const leave = (): void => {
@@ -148,7 +148,7 @@ function watchOver(token: string, justArrived: boolean): void {
   let [key] = keysOfLatest();
   const check = (): void => {
     if (SIGNED_OUT.aborted) return;
-    if (isOver()) return leave();
+    if (isLatest(token) === false) return leave();
     if (key === keysOfLatest()[0]) return;
     // Two tabs that sign in together may each make a key, and only one of them stays.
     [key] = keysOfLatest();
@@ -159,7 +159,7 @@ function watchOver(token: string, justArrived: boolean): void {
   if (!channel) return;
   channel.onmessage = ({ data }: MessageEvent<Word>) => {
     const { question } = data;
-    if (data.token || isOver()) return;
+    if (data.token || isLatest(token) === false) return;
     if (question === name || cameFrom(question, token)) tell({ question, token });
   };
 }
@@ -197,7 +197,7 @@ export async function findSignIn(say: (text: string) => void): Promise<SignIn> {
   if (arrived) makeLatest(arrived);
   const token = arrived || (await keptToken());
   if (token) {
-    watchOver(token, Boolean(link && arrived));
+    watchOver(token);
     await keepToken(token);
     if (arrived) passOn();
   } else {

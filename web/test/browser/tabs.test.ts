@@ -197,12 +197,11 @@ test("one link opens in two tabs, until the next student signs in", async (t) =>
 
 test("a tab's reservation that crosses the other tab's sign-in signs neither out", async (t) => {
   const device = await newDevice(t);
-  await device.addInitScript("{ const now = Date.now(); Date.now = () => now; }");
   const link = await linkFor("ada");
   const first = await openTab(device, link);
   await expectStudent(first, "ada");
   await first.evaluate(`document.cookie =
-    "convoy-latest=for" + /convoy-latest=(\\d+)/.exec(document.cookie)[1] + "; Secure; SameSite=None"`);
+    "convoy-latest=first" + /convoy-latest=(\\d+)/.exec(document.cookie)[1] + "; Secure; SameSite=None"`);
   await expectStudent(await openTab(device, link), "ada");
   await expectStudent(first, "ada");
 });
