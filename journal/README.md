@@ -70,6 +70,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Standbys](standbys.md) | A connection to the successor in calm times beats one that is begun at the first doubt |
 | [Dialling](dialling.md) | One rule for whom a player dials and when, so that no stampede feeds itself |
 | [Crowds](crowds.md) | Proxies and an edge at ten times their limit, an outage of everything, and a victim's cost |
+| [Sick nodes](sick-nodes.md) | One score for each node, from its own stalls and crashes |
 
 ## Zones and many nodes
 
@@ -105,6 +106,9 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Gathered saves](gathered-saves.md) | Routine saves leave four times a second. The times of a start, a backup and a restore |
 | [The store's roofline](store-roofline.md) | Writes are sorted only when read, and first saves share a sync |
 | [Coroutines](store-coroutines.md) | The store's commands and catch-up without state machines |
+| [Stored rows](stored-rows.md) | Old places are read as rows, behind a format gate |
+| [Checking rows](rows-checked.md) | Two models and 100,000 races, and what they found |
+| [The operator begins](the-operator-begins.md) | No empty disk or folder founds a store or a library by itself |
 
 ## The players
 
@@ -138,6 +142,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Searching captions](caption-search.md) | SQLite on each edge, filled for the courses that are searched |
 | [Downloads](downloads.md) | FFmpeg muxes once, its files are stored without the pictures, and edges put those back |
 | [Viewings](viewings.md) | Who reports what was watched, where it is kept, and what that costs |
+| [A bucket's troubles](bucket-troubles.md) | Writes are proved, and slowness costs only time |
+| [Pictures and edits](pictures-and-edits.md) | Ingest follows pictures that change, and edit lists |
 
 ## Speed
 
@@ -170,6 +176,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The dashboard](dashboard.md) | Only a recent report counts in anything's favour |
 | [True messages](true-messages.md) | A refusal names its cause, and an edge asks for itself through the proxy |
 | [The package](package.md) | Its units are tested under a real systemd, in QEMU |
+| [Closed by default](closed-by-default.md) | Links are tokens of their own kind, and open settings must be asked for |
 
 ## Checking and measuring
 
@@ -191,6 +198,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [CI's budget](ci-budget.md) | The sanitized tests share the fuzzers' build, and a quick check follows the build's graph |
 | [The end of a run](the-end-of-a-run.md) | Stopping a crowd within 1.5 s overloaded the machine, so stops are spread |
 | [Tests that failed by chance](failures-by-chance.md) | What made each fail, and its margin now |
+| Tests that changed with [rows](changed-tests-core.md) | And with [stored data](changed-tests-data.md), [the players](changed-tests-players.md), [the models](changed-tests-proof.md), [founding](changed-tests-founding.md), [closed defaults](changed-tests-doors.md), [ingest](changed-tests-ingest.md) and [sick nodes](changed-tests-sick.md) |
 
 ## Runs, oldest first
 

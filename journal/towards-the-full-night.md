@@ -153,3 +153,12 @@ The three faults then brought no violation, and their 6,851 victims went on with
 First frames took 1,122 ms at p99.9. Streams were 54.8% in the rush, over the limit of 54.3%.
 
 We did not run it again. To rule out a regression, run f8ce9f7a and this code in turn beside a rival that takes a set share of the cores. The report should also say when the host took its time.
+
+## The nights up to 0.6.0, in short
+
+**Two later nights failed**, with 87,842 violations at `14da61da` and 263,318 at `d3e48222`, and a few refusals. Their host took up to 29 and 49% of 10 s.
+`69cf4110` then passed on 32 cores: a whole night of 88,500 viewers on a new trace, and three of 400 s in turns with `f8ce9f7a`, on 85% of that commit's processor time. It also passed a frozen zone under 44,000 viewers.
+
+Three shortened nights (`UNTIL=420 FAULTS=350`) at `9d202ced` passed too, in turn with 0.4.0.
+The cluster took 53, 50 and 49% of 0.4.0's processor time, and the players 53, 52 and 51%. It has one shard of five replicas, where 0.4.0 has three of three.
+Another, on an earlier build, had two million violations when its host took a fifth of the machine, and up to 38% of 10 s.

@@ -1,6 +1,6 @@
 # Two old disks of five answer without an acknowledged save
 
-**State:** open
+**State:** a limit
 **Cost:** none
 
 An independent tester (a model) found it, and wrote this account. A second tester checked [the argument](../five-replicas.md) that no fix is possible, and found it sound for five replicas with no outside witness.

@@ -1,6 +1,6 @@
 # With no quorum, players of 0.5.0 and earlier go back although nothing has failed
 
-**State:** open
+**State:** a limit of players up to 0.5.0
 **Cost:** none
 
 It is known by reading, from [the work on going back](../going-on-unsaved.md). Those of 0.4.0 go back when they are let go or their edge is overloaded. Those of 0.5.0 do so after their own outage.

@@ -1,6 +1,6 @@
 # A killed edge loses its notes on viewings
 
-**State:** open
+**State:** a limit
 **Cost:** none
 
 An independent tester (a model) found it, and wrote this account. No fix has been tried.

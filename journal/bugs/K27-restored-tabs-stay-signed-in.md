@@ -1,6 +1,6 @@
 # A browser that restores its tabs stays signed in
 
-**State:** open
+**State:** a limit
 **Cost:** none
 
 Known from the manual. A student closes the browser without Sign out. If it is set to restore its last session, the next person finds her tab signed in, until her token expires.

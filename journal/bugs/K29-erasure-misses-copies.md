@@ -1,6 +1,6 @@
 # An erasure does not reach earlier backups, `set-aside` files or dead disks
 
-**State:** open
+**State:** a limit
 **Cost:** none
 
 Known from the manual. Those copies keep the student's id and places. A restore with the ledger leaves them out, but whoever has the file can read them.

@@ -1,6 +1,6 @@
 # An edge that starts without its bucket plays nothing
 
-**State:** open
+**State:** a limit
 **Cost:** none
 
 An independent tester (a model) found it, and wrote this account. No fix has been tried.

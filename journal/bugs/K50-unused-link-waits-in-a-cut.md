@@ -1,6 +1,6 @@
 # An unused link waits at an edge that is cut off
 
-**State:** open, by design
+**State:** a limit. Otherwise open, by design
 **Cost:** none
 
 Known from [the work on zones](../severed-zones.md). The page waits until the edge reaches a quorum of the store. Launches, and players with a token of their own, go on.

@@ -12,54 +12,37 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [A nearly full edge steers less, and the streams pass the bound](busy-edge-breaks-fraction.md) | fixed for a full link, and open for a full core |
 | [Links and processors that hold less than they seemed to](capacity-that-vanishes.md) | open |
 | [nginx did not pass over a studio that answered 503 to a POST](changes-never-pass-failing-studio.md) | partly fixed |
-| [A pause in a stall of the store stayed behind an older place if the student then left](closed-pause-goes-second.md) | partly fixed |
+| [With eight viewings of one lecture, a place is gone that the storm's checker expects](crowded-storm-drops-a-place.md) | open |
 | [Draining an edge under a class on slides breaks the rate for good](drain-stacks-key-frames.md) | fixed, but for the window that holds the move |
-| [An edit of a backup opened a lecture that was hidden since](edited-backup-opens-hidden.md) | partly fixed |
 | [A tab that is opened from another site's frame is not signed in](frames-new-tab-is-signed-out.md) | open |
 | [A lone edge's halved link stays full, and a few who are shed never hear it](halved-link-strands-viewers.md) | fixed in simulation, and kept in the few real runs that were made. See [the fix](#the-fix). Those who stay [still lose the rate](K17.md) at first |
 | [Standbys move more often than a first test allowed](heirs-change-often.md) | open |
 | [The last seek of a held arrow key waits behind the lead-ins of the others](held-key-piles-lead-ins.md) | open |
 | [HLS never began once the page's own edge had died](hls-fails-with-home-edge.md) | partly fixed |
 | [A hung disk could stall a stream server's sending thread](hung-disk-may-stall-sending.md) | open, and never seen |
-| [Two old disks of five answer without an acknowledged save](K1-two-old-disks-lose-a-save.md) | open |
 | [Viewers went back in zone faults on full processors](K11-zone-fault-on-full-cores-sends-back.md) | open |
 | [An edge that was cut off from the store left its viewers unsaved, if there was no director or no room](K12.md) | fixed, wherever a stream server reaches the store |
-| [With no quorum, players of 0.5.0 and earlier go back although nothing has failed](K12-old-players-go-back.md) | open |
 | [K16: a link whose rate nobody stated fills, and playing viewers lose the rate](K16.md) | open |
 | [K17: a link or a core that halves costs everyone on it the rate](K17.md) | open |
 | [K19: refusals are late when newcomers come faster than an edge shakes hands](K19.md) | open |
 | [Starts miss 500 ms near a failure](K20.md) | fixed, but for [K20-web-player](K20-web-player.md) |
-| [A restore with the cluster down reused an id](K20-restore-while-down-reuses-id.md) | partly fixed |
 | [The web player's starts near a frozen edge](K20-web-player.md) | partly fixed |
-| [A killed edge loses its notes on viewings](K21-killed-edge-loses-figures.md) | open |
 | [About one fresh seed in 2,000 fails](K22.md) | a tally. Each seed has its own file and state |
 | [A window holds too many frames after a queue vanishes, or after a burst](K23.md) | partly fixed |
 | [K24: multicast broke the rate with 20,000 viewers](K24.md) | open |
 | [K25: no release night has passed on separate machines](K25.md) | open, and carried on in [stolen-time-breaks-promises](stolen-time-breaks-promises.md) |
-| [Without a quorum, an edge played on for a spent link](K25-spent-link-served-without-quorum.md) | partly fixed |
 | [K26: the rate breaks past one delay of 250 ms in 10 s](K26.md) | open |
-| [A link that was used after the backup opens again](K26-spent-link-opens-after-restore.md) | fixed where the edge's data folder outlives the store |
-| [A browser that restores its tabs stays signed in](K27-restored-tabs-stay-signed-in.md) | open |
-| [An outdated ledger brought an erased student back](K28-outdated-ledger-revives-erased-student.md) | fixed where etcd outlives the store |
+| [An outdated ledger brought an erased student back](K28-outdated-ledger-revives-erased-student.md) | fixed, unless the operator confirms an outdated copy |
 | [K29: a start waits behind a failure's handshakes at a busy proxy](K29.md) | open |
-| [An erasure does not reach earlier backups, `set-aside` files or dead disks](K29-erasure-misses-copies.md) | open |
 | [K30: tests that were loosened after a failing run](K30.md) | fixed, but for the stall that the ten-slot seeds still find |
 | [`renditions.test.ts` let a slow link pass for a dead edge for 3 s](K30-renditions.md) | no bug |
 | [K31: promise 5's bounds rose to pay for the rate budget](K31.md) | no bug |
 | [One pass takes a stream from the reserve on each edge](K31-one-pass-takes-reserve-on-each-edge.md) | fixed while a director is in reach. Open without one |
 | [A flood of requests keeps newcomers waiting](K33-flood-of-requests.md) | open |
-| [etcd is open by default](K34-etcd-is-open.md) | it lets nobody in, and leaks nothing about a student. Whoever reaches it can still spoil its values |
-| [Students with no issuer share places with a first issuer that 0.3.1 chose](K35-no-issuer-shares-first-issuers-places.md) | open |
 | [Edges whose processors are full stay collapsed](K39-cluster-stays-collapsed.md) | open, and much milder in simulation. The run that showed it was not repeated |
-| [A restarted edge saved into a store that retired machines had founded](K4-edge-takes-retired-machines-store.md) | partly fixed |
 | [1,000 nodes that start at once on four cores form no cluster](K41-thousand-nodes-start-at-once.md) | open |
-| [With one of three replicas dead, an orderly restart of another stopped the shard](K44-restart-beside-dead-replica-stops-saving.md) | fixed for an orderly stop. [A crash has no fix](K9.md) |
-| [An edge that starts without its bucket plays nothing](K45-edge-waits-for-bucket.md) | open |
-| [An edge with another library closed lectures on the other edges](K46-foreign-library-closes-lectures.md) | partly fixed |
-| [An unused link waits at an edge that is cut off](K50-unused-link-waits-in-a-cut.md) | open, by design |
 | [A herd on slides takes more streams than simulated, and some start late](K57-herd-on-slides.md) | open |
 | [One costly second closes a young node](K60-one-costly-second-closes-young-node.md) | fixed, but for the first three seconds |
-| [The upgrade from 0.4.0 stops saving](K68-upgrade-stops-saving.md) | open |
 | [A crowd that left at once cost those who stayed the rate](K78-crowd-leaves-at-once.md) | open |
 | [With no quorum, a student's own outage sent them back](K8-own-outage-sends-back.md) | partly fixed |
 | [A start is late while the first six edges of its route are frozen](K80-start-behind-frozen-edges.md) | open |
@@ -70,19 +53,17 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [When slots are lost, the newest viewers are not the first to go](large-audiences-before-earlier-viewers.md) | open |
 | [Three small leftovers of admission](leftovers-of-admission.md) | open |
 | [Zones that keep their students near take more streams than promise 5 allows](listed-zones-merge-apart.md) | open |
-| [A look at one moment takes "Watched" from a finished lecture](look-up-removes-watched.md) | partly fixed |
 | [Lossy links to distant stream servers refuse starts of real video](lossy-links-refuse-starts.md) | open |
 | [An audience in three renditions passes the tightest bound on streams](mixed-renditions-pass-the-bound.md) | open |
 | [`<i>` in an MP4 subtitle track is shown as text](mp4-track-tags-shown.md) | no bug |
-| [A player that sped up from its buffer without a yes stood still for good](old-player-speed-stalls.md) | fixed in today's players. Open for those of 3915fcf |
 | [With one of three replicas dead, an interrupted `replace` and an orderly restart stopped the shard](open-vote-stops-orderly-restart.md) | fixed, if both replicas had voted |
-| [A key of the operator's own that looks cut short stops an upgraded node](own-key-stops-upgrade.md) | partly fixed |
+| [An overload outlasted its cause](overload-outlasts-its-cause.md) | partly fixed |
+| [An edge's own stalls marked its viewers' paths as rough](own-stalls-mark-paths-rough.md) | partly fixed |
 | [A pass is good for any viewing of that student and lecture](pass-serves-another-viewing.md) | fixed on one edge. [Across edges](K31-one-pass-takes-reserve-on-each-edge.md) it was mended later |
 | [In a tab that was open at an erasure, a later sitting was dropped if it ended during a stall of the store](pause-after-erasure-is-dropped.md) | fixed, for players that send `stamp` |
 | [Two differences between the players, and what nobody had tried in a browser](players-differ.md) | no bug |
 | [After a proxy's restart, viewers wait for their handshakes](proxy-restart-waits-for-handshakes.md) | open |
-| [`restore` and `add-shard` dropped the notes of replaced places](restore-drops-notes-of-replaced-places.md) | fixed, unless a restore gives students other ids |
-| [After an outage of the store, a paused tab's retry brought back a replaced place](retried-pause-revives-place.md) | fixed, but for 0.5.0's pages and edges, and retries after 30 days |
+| [After an outage of the store, a paused tab's retry brought back a replaced place](retried-pause-revives-place.md) | fixed, but for a retry that comes after 16 later places were left |
 | [A rush is refused slots that merges have just freed](rush-refused-just-freed-slots.md) | open |
 | [A newcomer is refused for slots long after the faults](seed-1202537.md) | not reproduced |
 | [Viewers go back while three returned replicas wait for a fourth](seed-1402572.md) | fixed, in the checker |
@@ -93,6 +74,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | ["Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link](seek-then-play-starts-late.md) | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits |
 | [A zone cannot tell a cut from the other zones' death](severed-or-alone.md) | open |
 | [Edges that share a machine each shook hands on eight threads](shared-machine-greets-with-too-many-threads.md) | partly fixed |
+| [A node that kept stalling or crashing kept its load, and nothing named it](sick-nodes-keep-their-load.md) | partly fixed |
 | [An edge on slow cores refuses stored video that a faster one carries](slow-cores-refuse-stored-video.md) | open |
 | [Edges give new streams to a server that keeps stalling](stalling-server-is-used-again.md) | fixed, but for lectures from a bucket |
 | [Play soon after a paused seek or a scrub waits behind the sharp picture](still-delays-play.md) | open |
@@ -101,8 +83,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [As a cut of the store heals, a ticket lists none of the student's places](ticket-lists-no-places.md) | fixed, in that the ticket says so |
 | [A launch's token stayed in the browser's history](token-stays-in-history.md) | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too |
 | [Two rate violations among 5,000 viewers of real video](two-unexplained-violations-of-real-video.md) | open, and not traced |
-| [After an upgrade, old summaries stayed but `export` hid them](upgrade-keeps-expired-summaries.md) | partly fixed |
-| [The upgrade from 0.5.0 voids links to copies](upgrade-voids-download-links.md) | fixed, except for a resumed download that proves nothing |
 | [A waiting crowd on a slow link delays a failure's victims](waiting-crowd-delays-victims.md) | open |
 | [A young audience in zones passes the bound on streams](young-audience-in-zones-passes-bound.md) | open |
 
@@ -110,7 +90,19 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 | Bug | State |
 |---|---|
-
+| [Two old disks of five answer without an acknowledged save](K1-two-old-disks-lose-a-save.md) | a limit |
+| [With no quorum, players of 0.5.0 and earlier go back although nothing has failed](K12-old-players-go-back.md) | a limit of players up to 0.5.0 |
+| [A killed edge loses its notes on viewings](K21-killed-edge-loses-figures.md) | a limit |
+| [A browser that restores its tabs stays signed in](K27-restored-tabs-stay-signed-in.md) | a limit |
+| [An erasure does not reach earlier backups, `set-aside` files or dead disks](K29-erasure-misses-copies.md) | a limit |
+| [With one of three replicas dead, an orderly restart of another stopped the shard](K44-restart-beside-dead-replica-stops-saving.md) | a limit of three replicas, as [for a crash](K9.md). Five outlast it |
+| [An edge that starts without its bucket plays nothing](K45-edge-waits-for-bucket.md) | a limit |
+| [An unused link waits at an edge that is cut off](K50-unused-link-waits-in-a-cut.md) | a limit. Otherwise open, by design |
+| [The upgrade from 0.4.0 stops saving](K68-upgrade-stops-saving.md) | a limit |
+| [A player that sped up from its buffer without a yes stood still for good](old-player-speed-stalls.md) | a limit of the player of 0.3.1. Otherwise fixed in today's players. Open for those of 3915fcf |
+| [A key of the operator's own that looks cut short stops an upgraded node](own-key-stops-upgrade.md) | a limit. Otherwise partly fixed |
+| [After an upgrade, old summaries stayed but `export` hid them](upgrade-keeps-expired-summaries.md) | a limit. Otherwise partly fixed |
+| [The upgrade from 0.5.0 voids links to copies](upgrade-voids-download-links.md) | a limit of links from 0.5.0, which last six hours. Otherwise fixed, except for a resumed download that proves nothing |
 
 ## Mended
 
@@ -134,6 +126,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An unreadable write-ahead log defeated the salvage](bad-sector-in-wal.md)
 - [The bar pushed its last buttons out of sight](bar-hides-buttons.md)
 - [A stream server that starts on an empty folder counted as the reserve](bare-mount-counts-as-reserve.md)
+- [Before the first lecture, a bare mount point passed for the library](bare-mount-point-begins-library.md)
 - [Files that were chosen together were listed in another order](batch-is-shuffled.md)
 - [A lecture in the bin at an upgrade gave its figures to a new recording](binned-lectures-old-figures-move.md)
 - [A pause just after leaving the sound alone left the picture black](black-picture-after-sound-alone.md)
@@ -142,6 +135,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A booking gave a newcomer to a full cluster a pass](booking-mints-pass.md)
 - [Five seconds of a fast clock deleted places for good](brief-clock-jump-deletes-untouched-places.md)
 - [A stream server's brief silence was answered with `no_slot`](brief-silence-says-no-slot.md)
+- [Nodes kept a bucket's old address, and a silent name server stopped every request](bucket-address-is-never-renewed.md)
 - [Two tests of the studio gave up waiting for a conversion](bucket-conversion-timed-out.md)
 - [A bucket's errors marked an upload done, with no lecture](bucket-errors-finish-upload-without-lecture.md)
 - [A class on a slide that leaves its buffers together escaped the booking of key frames](buffered-class-piles-key-frames.md)
@@ -177,6 +171,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A restore deleted later saves of a student who was erased under a fast clock](clock-step-erases-later-saves.md)
 - [After a clock was set back, a restore brought an erased student back](clock-step-revives-erased-student.md)
 - [Captions of closed lectures went on downloading](closed-captions-keep-coming.md)
+- [A pause in a stall of the store stayed behind an older place if the student then left](closed-pause-goes-second.md)
 - [Pages that were closed pushed a paused player out of its booking](closed-tabs-cost-paused-place.md)
 - [A viewing that a closing stopped did not save its place](closing-drops-unsaved-progress.md)
 - [Many edits just after a closing one closed a lecture for 31 s](closing-then-edits-refuses.md)
@@ -219,9 +214,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An edge with a damaged description went by the old one](damaged-description-opens-early.md)
 - [A bucket's damaged log delayed a studio's start](damaged-log-delays-studio.md)
 - [One damaged description in a bucket stopped the whole library](damaged-object-stops-library.md)
+- [A recording that was damaged on its way to the bucket replaced a sound one](damaged-upload-replaces-lecture.md)
 - [The dashboard misled in five ways](dashboard-misleads.md)
 - [A press that was over a day old saved after an erasure](day-old-press-undoes-erasure.md)
 - [One node's return put long-dead edges back in the map](dead-edges-return-to-map.md)
+- [A dead member of etcd showed nowhere](dead-etcd-member-does-not-show.md)
 - [A host whose first address was silent was never reached](dead-first-address.md)
 - [No alert fired for a proxy that had been dead since the edges started](dead-proxy-raises-no-alert.md)
 - [A deaf edge kept a stopped viewer's last save for 4.5 s](deaf-edge-holds-last-save.md)
@@ -264,7 +261,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An edge that reached only some stream servers told players to wait](edge-with-one-server-stays-in-use.md)
 - [A short outage moved running edges to an empty store for good](edges-defect-to-empty-store.md)
 - [After a disaster, two edges disagreed on whose the plain ids were](edges-split-over-first-issuer.md)
+- [A MOV file with several edits got a dead tail, and blanks showed what was cut off](edit-lists-are-misread.md)
 - [An edit of a restored description reopened a hidden lecture](edit-reopens-restored-lecture.md)
+- [An edit of a backup opened a lecture that was hidden since](edited-backup-opens-hidden.md)
 - [A cached lecture that had been edited stopped when the store could only list](edited-lecture-stops-in-outage.md)
 - [An open lecture kept its old title](edited-title-stays.md)
 - [The player ignored `hidden`](element-ignores-hidden.md)
@@ -331,6 +330,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [While an edge's reserve is gone, a paused viewer cannot resume on their own booked place](full-link-locks-out-paused-viewer.md)
 - [An edge whose link was full refused seeks and resumes for want of an idle processor](full-link-refuses-for-processor.md)
 - [A studio with a full disk failed others' uploads](full-studio-fails-others-uploads.md)
+- [After a look further on, the saved place was behind the bookmark](glance-hides-offer.md)
+- [Four looks at search results erased the place that was watched to](glances-erase-watched-place.md)
 - [Twenty frames that are all in the window block Play](grid-of-frames-blocks-play.md)
 - [A client that had shut its sending half got no answer](half-closed-gets-no-answer.md)
 - [`halt` messages grew the edge without bound](halts-grow-edge.md)
@@ -360,6 +361,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A new HLS link turned the captions off and reset the speed](hls-new-link-drops-captions.md)
 - [Leaving HLS in full screen left a lecture that took no click or key](hls-return-in-full-screen.md)
 - [Leaving HLS raised `ready` again](hls-return-repeats-ready.md)
+- [A lecture that was watched by HLS left no place](hls-saves-no-place.md)
 - [The fallback to HLS dropped the captions that were on](hls-shows-no-captions.md)
 - [HLS took an unanswered look-up for "no place"](hls-starts-at-zero-after-store-pause.md)
 - [A player stays on HLS, and saves no place, while its page's edge refuses beside an idle one](hls-stays-beside-drained-edge.md)
@@ -378,8 +380,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An interrupted `lectures remove` kept the original for good](interrupted-remove-keeps-original.md)
 - [An offer counted as read in a frame with `visibility: hidden`](invisible-frame-reads-offer.md)
 - [Listening on IPv6 lost the link rate, multicast and local metrics](ipv6-listen-loses-link-rate.md)
+- [A replaced replica and an old disk served the old layout](isolated-heir-serves-old-layout.md)
 - [Of joined takes of Ogg video, only the first is kept](joined-ogg-video-keeps-first.md)
 - [Joined captures with no sound lost their second take](joined-takes-lose-second.md)
+- [A jump to the end marked a lecture "Watched"](jump-to-end-marks-watched.md)
 - [A page that meets an edge just before it sees an opening stays refused](just-opened-lecture-stays-refused.md)
 - [A ticket of a lost store outranked the new store's places](K1.md)
 - [An edge that restarted with no director served nobody](K10-director.md)
@@ -398,18 +402,25 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A held-up deletion discarded an upload that had been finished since](K19-held-up-deletion-discards-retried-upload.md)
 - [A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance](K2.md)
 - [A grown shard served as its old three](K2-grown-shard-serves-as-three.md)
+- [A restore with the cluster down reused an id](K20-restore-while-down-reuses-id.md)
 - [Recovery took just over 3 s when faults coincide](K21.md)
 - [A cue's malformed times were shown as words](K22-malformed-times-show-as-words.md)
 - [An edge that missed a closing, and found no director, served the lecture](K23-edge-without-director-serves-closed-lecture.md)
 - [`lectures restored` reopened closed lectures in silence](K24-restored-library-reopens-lecture.md)
+- [Without a quorum, an edge played on for a spent link](K25-spent-link-served-without-quorum.md)
+- [A link that was used after the backup opens again](K26-spent-link-opens-after-restore.md)
 - [Whoever reached etcd could drain a node or name a director](K27.md)
 - [One flood of connections kept every newcomer waiting](K28.md)
 - [Places saved before a restore went to another issuer's students](K3.md)
 - [A restore deleted a place that both the store and its backup held](K3-restore-pushes-out-live-place.md)
 - [Two readings of the figures showed one student's viewing](K30-two-readings-show-one-student.md)
 - [A conversion could fill the disk under an upload, and had no bound in all](K32-conversion-fills-disk.md)
+- [etcd is open by default](K34-etcd-is-open.md)
+- [Students with no issuer share places with a first issuer that 0.3.1 chose](K35-no-issuer-shares-first-issuers-places.md)
 - [A connection outlived its token for ever](K36-connections-outlive-tokens.md)
+- [A restarted edge saved into a store that retired machines had founded](K4-edge-takes-retired-machines-store.md)
 - [An edge with no director and no kept map refuses everyone](K45-edge-without-director-refuses-all.md)
+- [An edge with another library closed lectures on the other edges](K46-foreign-library-closes-lectures.md)
 - [Two openings of one link both lost](K47-both-openings-of-a-link-lose.md)
 - ["Continue" returned a save that was answered with `ticket`](K5.md)
 - [A WAV file with a hole of zeros was ingested with no warning](K5-zeroed-sound-passes-in-silence.md)
@@ -428,6 +439,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A stream server missed that one kept recording was gone](kept-recording-stays-lost.md)
 - [A key file that was cut at a line's end locked every student out](key-file-cut-at-line-end-locks-out.md)
 - [A merged class on a slide loses the rate at every key frame](key-frames-overfill-link.md)
+- [An ingest failed while the bucket's key was being rewritten](key-rewrite-fails-ingest.md)
 - [An edge with no platform keys called good tokens bad](keyless-edge-is-ready.md)
 - [An interim answer was taken for the platform's keys](keys-behind-103.md)
 - [In a container, one killed backup made every later one fail](killed-backup-blocks-next.md)
@@ -454,6 +466,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A write with an unknown outcome was reported as a plain failure](late-write-reported-as-failure.md)
 - [A backup made after `erase` held the student](later-backup-holds-erased-student.md)
 - [Restoring two backups in order kept the earlier day, and retention dropped the place early](later-backup-keeps-earlier-day.md)
+- [HDR that began in mid-file was washed out](later-hdr-washed-out.md)
 - [Captions lost LaTeX commands that begin with r](latex-names-dropped.md)
 - [Any site could post a launch's secret, at any age](launch-needs-no-login.md)
 - [A few students' seeks broke the rate of those who only watched](lead-ins-overfill-link.md)
@@ -462,15 +475,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A ledger that root put back was shut to the nightly backup](ledger-put-back-by-root.md)
 - [The next site in a tab could read a teacher's token](left-token-reaches-next-site.md)
 - [Other users could read originals and summaries](library-objects-are-world-readable.md)
+- [A restore of the library brought back an erased student's summaries and marks](library-restore-revives-erased-student.md)
 - [A link from a page's second player moved the first](link-goes-to-first-player.md)
 - [A copied link was lost in a tab with an old sign-in](link-lost-in-used-tab.md)
 - [A link's time was saved over the place before it was offered](link-time-overwrites-place.md)
 - [A link's moment was lost if the lecture was trimmed under the page](linked-moment-lost-after-trim.md)
 - [Rows above a list's header were dropped without a word](list-drops-rows-above-header.md)
 - [A running list added a recording that was ingested meanwhile](list-duplicates-concurrent-ingest.md)
+- [`ingest --list` ran a conversion for each of the host's cores, whatever its quota](list-ignores-cpu-quota.md)
 - [A list said nothing of captions that differed](list-ignores-new-captions.md)
 - [A list opened another course's lecture after `replace`](list-shares-replaced-lecture.md)
 - [A list opened a postponed or removed lecture through its twin](list-twin-lecture.md)
+- [A throttled listing began again for ever, and so did one with an empty token](listing-never-ends.md)
 - [`convoy load` entered teachers' figures](load-enters-teachers-figures.md)
 - [`convoy load` passed a run in which saves went unanswered](load-excuses-unsaved.md)
 - [`convoy load` reported broken promises for a trimmed lecture](load-fails-trimmed-lecture.md)
@@ -481,6 +497,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [20 ms more round trip closed an edge, and made it drop viewers](longer-route-closes-edge.md)
 - [A longer route to one edge made the whole cluster refuse everyone](longer-route-closes-servers.md)
 - [A look at the last minute marked a lecture "Watched"](look-at-end-marks-watched.md)
+- [A look at one moment takes "Watched" from a finished lecture](look-up-removes-watched.md)
 - [After a lost answer, a form's later saves were refused](lost-answer-blocks-form.md)
 - [A lost answer left a second upload of one file](lost-answer-makes-twin-lecture.md)
 - [An edit that lost a race closed the lecture for half a minute](lost-edit-closes-lecture.md)
@@ -502,6 +519,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [After one backup with an older copy of the ledger, the latest was refused as outdated](mended-copy-outdates-latest-ledger.md)
 - [After a restore, a once-erased student's only device was superseded](mended-erasure-supersedes-lone-device.md)
 - [Mending one replica's slow clock erased fresh saves on all five](mended-slow-clock-erases-fresh-saves.md)
+- [Replicas whose volumes were not mounted founded a new store](missing-disks-found-new-store.md)
 - [A bucket without `changed` read as empty](missing-mark-empties-bucket.md)
 - [Equal edges with light and heavy lectures kept almost no reserve](mixed-lectures-void-reserve.md)
 - [A modest file copy took a half-full node's reserve, also after it had ended](modest-copy-voids-reserve.md)
@@ -532,6 +550,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Silent connections took a node's last files](no-descriptors-kills-stream-server.md)
 - [An old backup of a platform with no issuer went to another platform's students](no-issuer-backup-goes-to-other-platform.md)
 - [The next lecture had no `play` event](no-play-event-after-lecture-change.md)
+- [With no quorum, every lecture looked unwatched](no-quorum-shows-no-progress.md)
 - [With no sound device, any setting paused the lecture](no-speaker-pauses-at-any-setting.md)
 - [Six more ways in which the element was unlike a video](not-like-a-video.md)
 - [Every NTSC DV recording was refused](ntsc-dv-refused.md)
@@ -544,6 +563,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A file that was chosen offline became two lectures](offline-upload-made-twice.md)
 - [After a shard went back, an erasure by 3915fcf's command does not stop a device from saving](old-command-erasure-stops-no-device.md)
 - [A later backup by 3915fcf's command lost to an earlier one](old-commands-later-backup-loses.md)
+- [An old copy served a lecture that was deleted 500 closings ago](old-copy-serves-deleted-lecture.md)
 - [After a power cut, an old disk put an expired position over the acknowledged one](old-disk-revives-expired-place.md)
 - [One old disk brings back a student whom 3915fcf erased](old-disk-undoes-mended-erasure.md)
 - [Firefox could not resume a download with a link of 0.5.0](old-download-link-fails-in-firefox.md)
@@ -574,6 +594,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Opening a lecture made the earlier of two backups win](opening-makes-earlier-backup-win.md)
 - [Orderly stops showed as trouble](orderly-stop-is-trouble.md)
 - [After an orderly stop of the cluster, the remembered map had no stream server](orderly-stop-spoils-last-map.md)
+- [A teacher of another deployment got a course](other-deployment-gets-course.md)
 - [A change to another lecture made an abandoned write count as a change](other-edit-drops-unchanged-lecture.md)
 - [A change of volume undid the speed that another tab had remembered](other-tab-forgets-speed.md)
 - [A file copy on a quiet node's machine took nine tenths of its room, also after it had ended](other-traffic-empties-room.md)
@@ -618,6 +639,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A restore keeps an earlier release's save of the backup's own day](pre-upgrade-save-beats-backup.md)
 - [Keys and clicks that passed through a cover answered the offer beneath it](presses-pass-through-cover.md)
 - [The editor's preview lacked what was just saved](preview-is-stale.md)
+- [A healthy upload of 90 minutes was failed as hung](progress-stays-at-zero.md)
 - [`convoy proxy --authority` could be ignored without a word](proxy-ignores-authority.md)
 - [A lecture that was put back lost its figures every hour](put-back-lecture-loses-figures.md)
 - [A quality that was chosen in a pause was lost if the resume was slow](quality-choice-lost-on-slow-resume.md)
@@ -677,6 +699,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Restoring a bucket closed each lecture edited since the backup for 32 s](restore-closes-edited-lectures.md)
 - [A restore deleted a lecture whose removal had been undone](restore-deletes-lecture-whose-removal-was-undone.md)
 - [A restore dropped what a once-erased student saved later](restore-drops-erased-student.md)
+- [`restore` and `add-shard` dropped the notes of replaced places](restore-drops-notes-of-replaced-places.md)
 - [A restore dropped places that did not fit, and did not say so](restore-drops-places-silently.md)
 - [A restore left an erased student's places on a disk that had missed the erasure](restore-ignores-backups-erasure.md)
 - [During a restore a studio reused an id](restore-lets-studio-reuse-id.md)
@@ -714,6 +737,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The word about going back hid the offer of another place](rewind-hides-offer.md)
 - [After an edge's own outage, viewers went back although the store was healthy](rewound-after-network-blip.md)
 - [Rival saves were told that a healthy store had no quorum](rival-saves-get-no-quorum.md)
+- [A turned picture became garbage when its size changed](rotated-size-change-garbles-picture.md)
 - [Launches failed while a new key was on its way to the edges](rotation-refuses-launches.md)
 - [A salvage put an expired position over the acknowledged one](salvage-revives-expired-place.md)
 - [A place that had been accepted once was not offered again](same-frame-not-offered-again.md)
@@ -723,6 +747,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [SCC captions with non-drop timecode ran 3.6 s an hour early](scc-non-drop-drifts.md)
 - [A paused student who scrolls down the course's page loses their place on the edge](scrolling-in-pause-gives-up-place.md)
 - [The search took long words for each other](search-confuses-long-words.md)
+- [A search found a word on both sides of a full stop](search-crosses-full-stop.md)
 - [Search found the scattered characters of a Thai or Chinese word](search-finds-scattered-characters.md)
 - [The search found words that were not spoken](search-finds-words-not-spoken.md)
 - [The search gave three moments where five are promised](search-gives-three-of-five-moments.md)
@@ -773,6 +798,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Another course's release opened a lecture to the owner's students](sharing-course-opens-owners-hidden-lecture.md)
 - [A one-second outage of the bucket failed most lecture commands](short-outage-fails-command.md)
 - [After a network stall of 500 ms, an idle edge refused newcomers and dropped viewers](short-stall-closes-edge.md)
+- [A short stall of an edge reset its busiest links](short-stall-resets-busy-links.md)
 - [Sign out left a working token in the tab's storage](sign-out-leaves-token-in-tab.md)
 - [While the page's edge is silent, a lecture plays on after Sign out](sign-out-plays-on-at-silent-edge.md)
 - [A tab that was uploading survived Sign out](sign-out-spares-uploading-tab.md)
@@ -789,6 +815,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A skip during a refused start erased the student's place](skip-while-refused-erases-place.md)
 - [A laptop that slept through an erasure stored the old place again](sleeping-laptop-undoes-erasure.md)
 - [One stalled server has a start refused, as the other distant servers' links are asleep](sleeping-links-refuse-start.md)
+- [A slow listing, or a slow completion of an upload, failed the command](slow-bucket-fails-commands.md)
 - [One course's caption file held up every other course's trims](slow-captions-block-others-trims.md)
 - [One edge with a slow clock ended a lecture](slow-clock-edge-ends-lecture.md)
 - [After a power cut, one slow clock brought expired places back](slow-clock-revives-expired.md)
@@ -852,7 +879,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The title search missed "E-mail" for "email"](title-search-minds-hyphens.md)
 - [A token from just after a sign-out was void](token-after-sign-out-is-void.md)
 - [A token with a final newline loaded, and never played](token-with-newline-never-plays.md)
+- [An edge took tokens in plain text from any network](tokens-in-plain-text.md)
 - [A power cut that tore unsynced writes stopped the shard](torn-last-writes-stop-shard.md)
+- [The totals left out an edge that stuttered, and a returned director showed no viewers](totals-leave-out-a-stuttering-edge.md)
 - [The transcript's box showed Chinese and Thai lines that lack the word](transcript-box-finds-unspoken-words.md)
 - [The transcript's box missed Korean and Arabic words, and parts of compounds](transcript-box-misses-words.md)
 - [The transcript's box disagreed with the course's search](transcript-filter-disagrees.md)
@@ -873,6 +902,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A recording with over a hundred stretches on one channel could not be ingested](two-microphones-refused.md)
 - [A change of speed and a pause could shrink the picture on a good link](two-runs-shrink-picture.md)
 - [Two claims in flight got tickets for ever](two-saves-get-tickets-for-ever.md)
+- [Two tabs that opened one link together signed each other out](two-tabs-of-one-link-sign-out.md)
 - [Two tabs that start together on a fast path are told `no_quorum` by a healthy store](two-tabs-told-no-quorum.md)
 - [Typed chapters were dropped](typed-chapters-dropped.md)
 - [In a frame that may not ask, a double click on Choose sent two answers](unasked-double-click-picks-twice.md)
@@ -900,6 +930,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An upload waited for room without a word](upload-without-room-waits-silently.md)
 - [Posting a launch again undid a sign-out](used-launch-undoes-sign-out.md)
 - [Victims overfill a link that another program uses steadily](victims-overfill-shared-link.md)
+- [With no quorum, a recovering viewer's save waited a second behind an earlier one](victims-save-waits-behind-earlier-one.md)
 - [Victims wait for good beside a drained edge that is running and empty](victims-wait-beside-drained-edge.md)
 - [A viewer who keeps up is detached as `slow_reader`](viewer-who-keeps-up-cut-as-slow.md)
 - [A caption's tag that ended in an arrow would end its cue in a browser](voice-tag-ends-in-arrow.md)

@@ -1,6 +1,6 @@
 # A player that sped up from its buffer without a yes stood still for good
 
-**State:** fixed in today's players. Open for those of 3915fcf
+**State:** a limit of the player of 0.3.1. Otherwise fixed in today's players. Open for those of 3915fcf
 
 **Cost:** A faster speed waits for the edge's answer, and is dropped if no edge is in reach. After one is chosen in a pause the buffer does not fill
 

@@ -1,6 +1,6 @@
 # After an upgrade, old summaries stayed but `export` hid them
 
-**State:** partly fixed
+**State:** a limit. Otherwise partly fixed
 **Cost:** summaries may stay for a second `summary_days` after an upgrade
 
 An independent tester (a model) found it. The summaries were 20 days old, and `summary_days` was 14.

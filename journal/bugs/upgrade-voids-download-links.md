@@ -1,6 +1,6 @@
 # The upgrade from 0.5.0 voids links to copies
 
-**State:** fixed, except for a resumed download that proves nothing
+**State:** a limit of links from 0.5.0, which last six hours. Otherwise fixed, except for a resumed download that proves nothing
 
 **Cost:** with a link from before the upgrade, `curl -C -` gets 410. The lecture's page gives a new one
 

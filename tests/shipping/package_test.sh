@@ -13,6 +13,8 @@ dpkg-deb --field "${packages[-1]}" Depends | grep -q librocksdb
 for role in stream edge store director studio; do
   grep -q "^ExecStart=/usr/bin/convoy $role " "lib/systemd/system/convoy-$role@.service"
 done
+grep -q 'journal/.* in the source' usr/share/doc/convoy/scale.md
+if grep -F '](../' usr/share/doc/convoy/*.md; then exit 1; fi
 promtool check rules --lint-fatal usr/share/convoy/alerts.yml >/dev/null
 promtool test rules "$here/alerts_test.yml" >/dev/null
 convoy keys --config usr/share/convoy/convoy.toml create >/dev/null
