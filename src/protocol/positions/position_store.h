@@ -30,8 +30,6 @@ class PositionStore {
     Time intact_since = Time::min();
     std::optional<Fact> fact;              // In place of `record`, if that is what the key holds.
     Failure failure = Failure::kNoQuorum;  // Without a quorum's answer.
-    // With no quorum: a replica has answered with a fact, which may not be durable.
-    bool fact_seen = false;
 
     std::optional<Frame> place() const { return record ? record->place() : std::nullopt; }
   };

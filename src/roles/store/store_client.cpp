@@ -362,10 +362,7 @@ void StoreClient::review(Time now) {
   for (auto next = batches_.begin(); next != batches_.end();) {
     const auto current = next++;
     Batch& batch = current->second;
-    if (batch.deadline < now + kDeadlineGrain) {
-      note_facts_seen(batch);
-      batch.deadline = expire(now, batch.operations);
-    }
+    if (batch.deadline < now + kDeadlineGrain) batch.deadline = expire(now, batch.operations);
     earliest = std::min(earliest, batch.deadline);
     if (batch.deadline == kNever) {
       batches_.erase(current);
@@ -377,16 +374,6 @@ void StoreClient::review(Time now) {
   next_review_ = std::min(next_retry_, std::max(earliest, now + kDeadlineGrain));
 }
 
-void StoreClient::note_facts_seen(Batch& batch) {
-  for (const ShardVotes& shard : batch.shards) {
-    for (const auto& vote : shard.votes) {
-      for (std::size_t i = 0; vote && i < batch.operations.size(); ++i) {
-        if (decode_fact(vote->values[i])) batch.operations[i].fact_seen = true;
-      }
-    }
-  }
-}
-
 Time StoreClient::expire(Time now, std::vector<Operation>& operations) {
   const Time read_until = network_.read_until(now);
   Time earliest = kNever;
@@ -395,7 +382,6 @@ Time StoreClient::expire(Time now, std::vector<Operation>& operations) {
     // A failure sends a victim back or refuses a student, so the answer must not be waiting unread.
     if (operation.deadline < read_until + kDeadlineGrain) {
       failed_.push_back({.key = operation.key, .done = std::exchange(operation.done, nullptr)});
-      failed_.back().fact_seen = operation.fact_seen;
     } else {
       earliest = std::min(earliest, operation.deadline);
     }
@@ -409,7 +395,6 @@ void StoreClient::finish(Time now, Operation& operation, bool quorum) {
   ++(!quorum ? stats_.failures : operation.is_read ? stats_.reads : stats_.writes);
   const Value& value = quorum ? operation.value : kAbsent;
   Result result{quorum, decode_value(value), operation.intact_since, decode_fact(value)};
-  result.fact_seen = !quorum && operation.fact_seen;
   if (operation.unsent) {
     result.failure = Failure::kUnsent;
   } else if (!quorum && layout_.known() && !operation.key.empty() &&

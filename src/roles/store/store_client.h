@@ -71,7 +71,6 @@ class StoreClient final : public PositionStore, public Actor {
     bool unsent = false;
     // `value` is the answer, and needs only to reach a quorum.
     bool writing_back = false;
-    bool fact_seen = false;
     Time intact_since = Time::min();
   };
   struct ShardVotes {
@@ -106,7 +105,6 @@ class StoreClient final : public PositionStore, public Actor {
   void wake_one(Time now, std::size_t shard);
   void conclude(Time now, Batch& batch, const std::vector<const Vote*>& quorum);
   void review(Time now);
-  static void note_facts_seen(Batch& batch);
   // Fails those whose time is up. Returns the earliest other deadline.
   Time expire(Time now, std::vector<Operation>& operations);
   void finish(Time now, Operation& operation, bool quorum);

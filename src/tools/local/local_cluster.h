@@ -38,7 +38,7 @@ class LocalCluster {
   // Of the nodes that this object added.
   int zone_of(const std::string& name) const { return zones_.at(name); }
   // Adds one if there is none. A config file that already has its nodes is left without it, so it
-  // keeps its comments, and release 0.4.0 can still read it.
+  // keeps its comments.
   void provide_studio();
 
   // The next start that leaves all replicas running founds a store, as it does for a new config.
