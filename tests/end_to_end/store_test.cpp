@@ -8,6 +8,7 @@
 #include "adapters/net/event_loop.h"
 #include "app/commands/ledger_file.h"
 #include "end_to_end/harness.h"
+#include "protocol/positions/clock_epoch.h"
 #include "protocol/positions/entry.h"
 
 namespace convoy::end_to_end {
@@ -42,11 +43,11 @@ class StoreCommands : public ClusterTest {
   }
 
   // As an earlier release wrote it, with no issuer. Student 17 is at frame 1111.
-  std::string write_unmarked_backup() {
+  std::string write_unmarked_backup(WallTime time = 0) {
     std::string backup = folder_.path() / "positions.backup";
     std::string entries;
     store::append_entry(entries, store::encode_key({"17", 7}),
-                        store::encode_value(PositionRecord{{{5, 1, 1111}}}));
+                        store::encode_value(PositionRecord{{{5, 1, 1111, time}}}));
     store::BackupFileWriter file(backup);
     file.append(entries);
     file.finish();
@@ -305,6 +306,7 @@ TEST_F(StoreCommands, WithNoNoteOfTheLedgerARestoreShowsItsDateAndAwaitsTheOpera
   const std::string backup = folder_.path() / "backup";
   operate({"positions", "backup", backup});
   for (const std::string& name : cluster_.probe().names("store")) destroy(name);
+  cluster_.begin_new_store();
   cluster_.start_all();
   const auto forgotten = net::fetch_blocking(
       {.method = "POST",
@@ -319,6 +321,16 @@ TEST_F(StoreCommands, WithNoNoteOfTheLedgerARestoreShowsItsDateAndAwaitsTheOpera
   EXPECT_THAT(operate({"positions", "get", "student1", "7"}), ::testing::HasSubstr("no saved"));
   operate({"positions", "restore", backup, "--without-ledger"});
   EXPECT_EQ(resume(positions_), positions_);
+}
+
+TEST_F(StoreCommands, ARestoreThatAsksAboutClocksShutsEarlierLinksAllTheSame) {
+  operate({"positions", "erase", "17"});
+  const std::string backup = write_unmarked_backup(store::epoch_now() + 24h / 1us);
+  const auto asked = convoy(
+      {"positions", "--config", cluster_.config_file(), "restore", backup, "--without-ledger"});
+  EXPECT_EQ(asked.exit_code, 2);
+  EXPECT_THAT(asked.errors, ::testing::HasSubstr("before or after their erasure: 17\n"));
+  EXPECT_THAT(operate({"links"}), ::testing::HasSubstr("Links that were issued up to 2"));
 }
 
 TEST_F(StoreCommands, WithoutEtcdNoCommandVouchesForTheLedger) {

@@ -225,10 +225,23 @@ std::string restore(Console& console, const Config& config, const std::string& p
   summary.preferred_issuer = id_of_issuer(config.platform.stored_issuer());
   console.session().note_progress(EventLoop::now());
   const std::optional<std::uint64_t> source = summary.store;
-  std::string message =
-      console.run(restore(console.session(), ledger, std::move(summary),
-                          [&] { return file.next(); }, {options.lost, options.trust_clocks}));
+  const std::function<std::optional<std::string>()> next = [&] { return file.next(); };
+  const RestoreConsent consent{options.lost, options.trust_clocks};
+  bool asks = false;
+  const auto job = [&]() -> Session::Command {
+    Session::Command command =
+        restore(console.session(), ledger, std::move(summary), next, consent);
+    try {
+      co_return co_await command;
+    } catch (const OnlyClocksCanTell& question) {
+      asks = true;
+      co_return question.what();
+    }
+  };
+  std::string message = console.run(job());
+  // The operator may answer the question without another restore.
   refuse_links_after_restore(config, source);
+  if (asks) throw std::runtime_error(message);
   return message;
 }
 

@@ -373,7 +373,7 @@ Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
   }
   co_await page;
   if (job.undecided.empty()) co_return job.report();
-  throw std::runtime_error(fmt::format(
+  throw OnlyClocksCanTell(fmt::format(
       "{}\nbut only the clocks can tell whether these students saved before or after their "
       "erasure: {}\nWhat the store has of them stays, and those places of the backup are left out. "
       "If the clocks were right, run this again with --trust-clocks. Otherwise erase again any who "

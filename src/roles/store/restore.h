@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stdexcept>
+
 #include "roles/store/ledger.h"
 
 namespace convoy::store {
@@ -26,10 +28,14 @@ struct RestoreConsent {
   bool trust_clocks = false;    // Times may say whether a save came before an erasure.
 };
 
+// All the rest is restored. It names the students.
+struct OnlyClocksCanTell : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Writes a backup's positions into a store of any layout, beside those that are there.
 // docs/backups.md gives the rules. `next` gives checked, packed entries, or nothing at the end.
-// Where only times could decide about an erasure, it does all the rest, and then fails with the
-// names.
+// Where only times could decide about an erasure, it throws OnlyClocksCanTell.
 Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
                          std::function<std::optional<std::string>()> next, RestoreConsent consent);
 
