@@ -892,6 +892,18 @@ TEST_F(Saving, AnAbsurdEpochDoesNotLockTheStudentOut) {
   EXPECT_EQ(next.told<wire::Saved>().at(0).position, 100U);
 }
 
+TEST_F(Saving, AnAbsurdRankOrStampLosesNoPlaceAndLocksNobodyOut) {
+  constexpr std::uint64_t kHuge = wire::kLargestInteger;
+  for (const wire::Save& absurd : {wire::Save{.position = 5000, .claim = true, .rank = kHuge},
+                                   wire::Save{.position = 5000, .claim = true, .stamp = kHuge}}) {
+    watch_and_save(900);
+    send(watch(4975), absurd);
+    watch_and_save(100);
+    EXPECT_THAT(places(), ElementsAre(100, 5000, 900));
+    store.records.clear();
+  }
+}
+
 // As after the retention period, or the loss of every disk.
 TEST_F(Saving, ATicketOfALostRecordDisplacesNothing) {
   need_tickets();

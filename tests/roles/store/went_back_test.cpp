@@ -170,11 +170,21 @@ TEST_F(WentBack, ItGivesWayToASaveMadeSince) {
   EXPECT_THAT(places(), ElementsAre(70, 50'125));
 }
 
-TEST_F(WentBack, BothAreOfferedThoughEveryClockIsNowSlow) {
+TEST_F(WentBack, ItDoesSoThoughEveryClockIsNowSlowIfItReturnsNoRank) {
+  slow_by = 1h;
+  second.rank = 0;
+  ASSERT_TRUE(save(first, 70));
+  EXPECT_FALSE(save(second, 50'125));
+  EXPECT_THAT(places(), ElementsAre(70, 50'125));
+}
+
+// journal/bugs/old-rank-beats-slow-clocks.md
+TEST_F(WentBack, KnownBugItsRankBeatsASaveMadeSinceUnderSlowClocks) {
   slow_by = 1h;
   ASSERT_TRUE(save(first, 70));
   save(second, 50'125);
   EXPECT_THAT(places(), ::testing::UnorderedElementsAre(70, 50'125));
+  EXPECT_EQ(store.place(), 50'125) << "it is mended";
 }
 
 TEST(WentBackToAnEarlierRelease, TheOnlyDeviceSavesOnOverItsSave) {
