@@ -194,7 +194,7 @@ void fields(auto& io, Is<Unsaved> auto& unsaved) {
   io.required("reason", unsaved.reason);
   io.optional("position", unsaved.position);
   io.optional("kept", unsaved.kept);
-  io.optional("epoch", unsaved.epoch);
+  if (unsaved.kept) io.required("epoch", unsaved.epoch);
   io.optional("places", unsaved.places);
   io.optional("edge", unsaved.edge);
   io.optional("silent", unsaved.silent);

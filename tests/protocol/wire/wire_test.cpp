@@ -40,6 +40,7 @@ TEST(Wire, EdgeMessagesSurviveARoundTrip) {
         R"({"type":"refused","request":1,"reason":"too_many_requests","retry_ms":250})",
         R"({"type":"ended"})", R"({"type":"saved","sequence":1,"position":2,"epoch":3})",
         R"({"type":"unsaved","sequence":1,"reason":"superseded"})",
+        R"({"type":"unsaved","sequence":1,"reason":"superseded","kept":true,"epoch":0})",
         R"({"type":"source","server":"a \"b\"\n"})", R"({"type":"interrupted","frame":5})",
         R"({"type":"rewound","frame":5})",
         R"({"type":"detached","reason":"edge_stalled","retry_ms":0})",
