@@ -23,11 +23,13 @@ bool is_later(const Place* one, const Place* other) {
 
 // `offers` has the first place, and then the others from the latest on. While too many are no
 // glance, the browser with the most loses its oldest, but not one that has come since the first.
+// Glances have no say in that, so the first is the one that would be without them.
 void make_room_for_real_places(Offers& offers) {
-  const Place* first = offers.front();
   Offers real;
   std::ranges::remove_copy_if(offers, std::back_inserter(real), &Place::is_glance);
   if (real.size() <= kMostPlaces) return;
+  const Place* first = *std::ranges::min_element(
+      real, [](const Place* one, const Place* other) { return outranks(*one, *other); });
   const Place* newest = real[real.front() == first ? 1 : 0];
   const auto crowding = [&](const Place* place) -> std::ptrdiff_t {
     if (place == first || (place == newest && !place->restored && place->time > first->rank))
@@ -93,9 +95,16 @@ bool PositionRecord::watched(const LectureCut& cut) const {
   const auto reaches = [length = end - begin](std::uint64_t frames, std::uint64_t percent) {
     return 100 * frames >= percent * length;
   };
-  // Releases up to 0.6.0 went by the first place alone.
-  if (migrated_frame > begin && reaches(migrated_frame - begin, 98)) return true;
-  return progress.recording == cut.recording &&
+  const bool same_recording = progress.recording == cut.recording;
+  // Releases up to 0.6.0 went by the first place alone, and kept nothing of what was played before.
+  if (migrated_frame > begin) {
+    const std::uint64_t since =
+        same_recording ? frames_within(progress.runs, {migrated_frame, end}) : 0;
+    if (reaches(migrated_frame - begin + since, 98) ||
+        10 * since >= 9 * std::uint64_t{end - migrated_frame})
+      return true;
+  }
+  return same_recording &&
          (progress.watched || reaches(frames_within(progress.runs, cut.frames), 90));
 }
 

@@ -221,6 +221,17 @@ TEST_F(Rows, AGlancePushesOutOnlyGlancesAndMayBeAFifth) {
   EXPECT_THAT(places(), ElementsAre(450, 300, 200, 100));
 }
 
+// Two tabs of one browser, of which the second plays on behind the first.
+TEST_F(Rows, AGlanceChangesNoChoiceAmongTooManyPlaces) {
+  for (const Frame viewing : {1, 2, 3, 4}) press(viewing, 100 * viewing);
+  PlaceUpdate behind = update(5, 500);
+  behind.place.client = 4;
+  apply(behind);
+  ASSERT_THAT(places(), ElementsAre(400, 500, 300, 200));
+  press(6, 60, 50);
+  EXPECT_THAT(places(), ElementsAre(60, 500, 400, 300, 200));
+}
+
 TEST_F(Rows, GlancesThatContinueEachOtherAddUpToAPlace) {
   press(1, 300, 300);
   press(2, 600, 300, 300);
@@ -345,6 +356,20 @@ TEST_F(Rows, ALectureThatEndedAtItsFirstPlaceBeforeRowsStaysWatched) {
   EXPECT_FALSE(record.watched(kCut));
   record.migrated_frame = 9800;
   glance_often();
+  EXPECT_TRUE(record.watched(kCut));
+}
+
+TEST_F(Rows, ALectureThatWasBegunBeforeRowsIsWatchedOnceItsRestIsPlayed) {
+  record.migrated_frame = 6000;
+  play(1, {6000, 9599});
+  EXPECT_FALSE(record.watched(kCut));
+  play(1, {9599, 9600});
+  EXPECT_TRUE(record.watched(kCut));
+
+  record = {.migrated_frame = 9500};
+  play(1, {9990, 10'000});
+  EXPECT_FALSE(record.watched(kCut)) << "a jump to the end";
+  play(1, {9500, 9790});
   EXPECT_TRUE(record.watched(kCut));
 }
 
