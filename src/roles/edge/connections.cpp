@@ -43,7 +43,7 @@ Connections::Connections(Network& network, PositionStore& store, EdgeDirectory& 
       recovery_(table_, plays_, entitlements_, sender_, directory),
       handovers_(table_, plays_, sender_, directory),
       routes_(directory, sender_),
-      saving_(store, sender_, random_, *this),
+      saving_(store, library, sender_, random_, *this),
       standbys_from_(settings.standbys_from),
       most_connections_(settings.most_connections),
       admission_(network, directory, settings, table_, stats_),

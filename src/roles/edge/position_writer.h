@@ -25,6 +25,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   // `saved` is the stored place from which a play with no frame continues.
   void on_admitted(const wire::Play& play, std::optional<Frame> saved, const LectureInfo& lecture);
+  void follow_lecture(const LectureInfo& lecture) { saves_.follow_lecture(lecture); }
   // One save is in hand at a time, and only the newest waits behind it. A victim's does not wait
   // behind another kind, which then gets no answer.
   void save(Time now, const wire::Save& save, bool with_play = false);

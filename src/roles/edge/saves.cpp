@@ -22,6 +22,11 @@ std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
   return places;
 }
 
+void Saves::set_lecture(const LectureInfo& lecture) {
+  follow_lecture(lecture);
+  played_recording_ = cut_.recording;
+}
+
 void Saves::begin_at(std::optional<Frame> frame) {
   began_at_ = frame;
   client_ = frame.value_or(0);
@@ -74,7 +79,9 @@ PlaceUpdate Saves::update_for(Time now, const DatedSave& dated) const {
     update.played_after =
         std::max({update.played_after, ticket, before(dated.written_after, doubt + paused_ago)});
   }
-  if (save.played || !save.runs.empty()) {
+  if (played_recording_ != cut_.recording) {
+    update.runs.emplace();
+  } else if (save.played || !save.runs.empty()) {
     PlayedRuns& runs = update.runs.emplace();
     for (std::size_t index = 0; index + 1 < save.runs.size(); index += 2)
       runs.push_back({save.runs[index], save.runs[index + 1]});

@@ -34,7 +34,10 @@ class Saves {
   // It began on this connection, and has no row yet.
   bool is_new() const { return began_at_.has_value(); }
 
-  void set_lecture(const LectureInfo& lecture) { cut_ = cut_of(lecture); }
+  // The one that the viewing plays.
+  void set_lecture(const LectureInfo& lecture);
+  // As it is now, which may be another recording.
+  void follow_lecture(const LectureInfo& lecture) { cut_ = cut_of(lecture); }
   void begin_at(std::optional<Frame> frame);
   // One that came `with_play` was written before the admission.
   DatedSave dated(Time now, const wire::Save& save, bool with_play);
@@ -55,6 +58,7 @@ class Saves {
   PositionKey key_;
   std::uint64_t viewing_;
   LectureCut cut_;
+  std::uint32_t played_recording_ = 0;
   std::optional<Frame> began_at_;
   std::uint64_t rank_ = 0;  // As in `saved`.
   Time intact_since_ = Time::min();

@@ -50,6 +50,9 @@ std::uint64_t Saving::on_admitted(Time now, Viewer& viewer, const Viewer::Reques
 
 void Saving::save(Time now, Viewer& viewer, const wire::Save& save, bool with_play) {
   Recovery::on_save(now, viewer, save);
+  // A paused page's connection outlasts a replacement of the recording.
+  if (const auto lecture = library_.find(viewer.group->lecture))
+    viewer.writer->follow_lecture(*lecture);
   viewer.writer->save(now, save, with_play);
 }
 

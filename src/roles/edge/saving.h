@@ -30,8 +30,9 @@ class Saving {
     ~Listener() = default;
   };
 
-  Saving(PositionStore& store, Sender& sender, Random& random, Listener& listener)
-      : store_(store), sender_(sender), random_(random), listener_(listener) {}
+  Saving(PositionStore& store, const Library& library, Sender& sender, Random& random,
+         Listener& listener)
+      : store_(store), library_(library), sender_(sender), random_(random), listener_(listener) {}
 
   // For a request that names no frame. It is served or refused by its deadline.
   void read_saved_position(Time now, Viewer& viewer);
@@ -50,6 +51,7 @@ class Saving {
   void on_save_failed(Time now, Viewer& viewer, wire::Unsaved unsaved);
 
   PositionStore& store_;
+  const Library& library_;
   Sender& sender_;
   Random& random_;
   Listener& listener_;

@@ -11,6 +11,7 @@ class Copy : public SyntheticLibrary {
     auto info = missing ? std::nullopt : SyntheticLibrary::find(lecture, rendition);
     if (info) {
       info->recording = recording;
+      info->untrimmed_recording = recording;
       info->fetched = fetched;
       info->released = released;
       info->first = first_kept;
@@ -157,6 +158,25 @@ TEST_F(BadCopies, WithNoGoodCopyTheViewerIsTold) {
   Client& late = play(60);
   world.run_for(400ms);
   EXPECT_EQ(late.told<wire::Refused>().at(0).short_of, wire::Shortage::kMedia);
+}
+
+TEST_F(BadCopies, APageOfAReplacedRecordingLeavesTheProgressOfTheNewOneAlone) {
+  start_with(1);
+  const auto open = [&]() -> Client& {
+    Client& client = connect({.request = 1, .lecture = 0, .frame = 0, .feed = false}, "ana");
+    world.run_for(100ms);
+    return client;
+  };
+  Client& laptop = open();
+  edges_copy.recording = 2;
+  open().send(wire::Save{.sequence = 1, .position = 81'000, .runs = {0, 81'000}});
+  world.run_for(1s);
+  laptop.send(wire::Save{.sequence = 1, .position = 86'000, .runs = {85'000, 86'000}});
+  world.run_for(1s);
+  const PositionRecord record = store.records.at({"ana", 0}).value();
+  EXPECT_EQ(record.shown().size(), 2);
+  EXPECT_TRUE(record.watched({2, {0, kSyntheticFrames}}));
+  EXPECT_EQ(record.progress.runs, (PlayedRuns{{0, 81'000}}));
 }
 
 TEST_F(BadCopies, TheDoorTellsUnreadableUnreleasedAndReplacedLecturesApart) {
