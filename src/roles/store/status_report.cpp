@@ -27,7 +27,9 @@ std::string describe_node(const Layout& layout, const Caller::Replies& replies,
 }
 
 // For the operator: what the shard cannot outlast, and what to do.
-std::string advise(const Shard& shard, const Roll& roll, bool whole) {
+std::string advise(const Shard& shard, const Roll& roll, bool whole, bool awaits_format) {
+  if (awaits_format && !is_quorum(shard, roll.serving))
+    return "has no quorum while the store awaits its new format.";
   if (roll.stuck && (roll.present & ~roll.sources).any()) {
     return "has no quorum, and new disks that cannot catch up. Bring back the replicas or disks "
            "that are missing, or run `convoy positions accept-loss`.";
@@ -56,9 +58,10 @@ std::string advise(const Shard& shard, const Roll& roll, bool whole) {
 Json describe_status(const Layout& layout, const Caller::Replies& replies) {
   Json report{{"layout", layout.number}, {"moving", layout.moving}, {"available", layout.known()},
               {"shards", Json::array()}, {"health", Json::array()}, {"others", Json::object()}};
-  report["awaits_format"] = std::ranges::any_of(replies, [](const auto& reply) {
+  const bool awaits_format = std::ranges::any_of(replies, [](const auto& reply) {
     return reply.second.status().phase() == pb::AWAITING_FORMAT;
   });
+  report["awaits_format"] = awaits_format;
   for (const Shard& shard : layout.shards) {
     Json& states = report["shards"].emplace_back();
     for (const Member& member : shard) {
@@ -70,7 +73,7 @@ Json describe_status(const Layout& layout, const Caller::Replies& replies) {
     if (!is_quorum(shard, roll.serving)) report["available"] = false;
     report["health"].push_back({{"whole", whole},
                                 {"outlasts", std::max(0, seats_to_spare(shard, roll.sound))},
-                                {"advice", advise(shard, roll, whole)}});
+                                {"advice", advise(shard, roll, whole, awaits_format)}});
   }
   for (const auto& [address, reply] : replies) {
     if (!layout.seat_of(address))

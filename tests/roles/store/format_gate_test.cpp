@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "roles/store/operated_store.h"
+#include "roles/store/status_report.h"
 #include "roles/store/store.pb.h"
 
 namespace convoy::store {
@@ -46,6 +47,19 @@ TEST_F(FormatGate, NothingIsServedOrChangedUntilTheOperatorRaisesIt) {
   EXPECT_EQ(waiting(), 0);
   expect_whole();
   store.run<raise_format>(false);
+}
+
+TEST_F(FormatGate, StatusDoesNotTakeItForALossOfDisks) {
+  testing::Host& host = store.world.host("operator");
+  Session session(host, store.seeds(), host.now());
+  host.add_actor(session);
+  auto survey = session.survey();
+  const bool answered = store.run_until([&] { return survey.await_ready(); });
+  host.kill();
+  ASSERT_TRUE(answered);
+  const std::string text = format_status(describe_status(session.layout(), survey.await_resume()));
+  EXPECT_THAT(text, HasSubstr("run `convoy positions raise-format`"));
+  EXPECT_THAT(text, ::testing::Not(HasSubstr("accept-loss")));
 }
 
 TEST_F(FormatGate, ANewDiskRaisesNoOther) {
