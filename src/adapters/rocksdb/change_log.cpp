@@ -75,8 +75,12 @@ rocksdb::Status ChangeLog::read(rocksdb::DB& database, std::optional<Mark> after
                                 std::size_t max_bytes, Changes& changes) const {
   changes = {.head = head()};
   changes.reached = after ? *after : oldest(database, changes.head);
+  const std::uint64_t behind =
+      changes.head.offset - std::min(changes.head.offset, changes.reached.offset);
+  changes.entries.reserve(std::min<std::uint64_t>(behind, max_bytes));
+  rocksdb::PinnableSlice found;  // Its buffer serves every commit.
   while (changes.reached != changes.head && changes.entries.size() < max_bytes) {
-    rocksdb::PinnableSlice found;
+    found.Reset();
     rocksdb::Status status = database.Get({}, database.DefaultColumnFamily(),
                                           numbered_key(kPrefix, changes.reached.offset), &found);
     if (!status.ok() && !status.IsNotFound()) return status;

@@ -12,6 +12,7 @@
 #include "adapters/rocksdb/database.h"
 #include "adapters/rocksdb/salvage.h"
 #include "base/core/invariant.h"
+#include "base/core/prefetch.h"
 #include "protocol/positions/old_formats.h"
 
 namespace convoy::store {
@@ -26,6 +27,10 @@ constexpr std::size_t kKeysPerReader = 1024;
 constexpr std::size_t kMaxReaders = 4;
 // Just fills a table of a million places, which takes 100 MB.
 constexpr std::size_t kRecentKeys = 850'000;
+// Sorted by key, the entries of a commit lie scattered in memory.
+constexpr std::ptrdiff_t kItemsAhead = 4;
+// Room for the keys of its own that the disk adds to each write.
+constexpr std::size_t kSealBytes = 256;
 // A replica reopens a disk that has failed once a second.
 constexpr int kRereads = 15;
 
@@ -265,10 +270,14 @@ void RocksDisk::commit(const std::shared_ptr<Group>& group) {
 rocksdb::Status RocksDisk::read_values(std::vector<Entry>& sorted) {
   std::vector<rocksdb::Slice> keys;
   std::vector<Value*> values;
-  for (Entry& entry : sorted) {
-    const std::optional<Value> recent = recent_.find(entry.key);
-    entry.value = recent.value_or(kAbsent);
-    if (recent) continue;
+  for (std::size_t i = 0; i < sorted.size(); ++i) {
+    recent_.look_ahead(sorted, i);
+    Entry& entry = sorted[i];
+    if (std::optional<Value> recent = recent_.find(entry.key)) {
+      entry.value = *std::move(recent);
+      continue;
+    }
+    entry.value = kAbsent;
     keys.emplace_back(entry.key);
     values.push_back(&entry.value);
   }
@@ -304,8 +313,10 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
   // Each entry's value gives way to its answer.
   std::vector<std::vector<Entry>> entries(merges.size());
   std::vector<Entry*> items;
+  std::size_t bytes = 0;
   for (std::size_t i = 0; i < merges.size(); ++i) {
     entries[i] = unpack_trusted(merges[i].entries);
+    bytes += merges[i].entries.size();
     for (Entry& entry : entries[i]) {
       invariant(slot_of(entry.key) < kSlots, "a merge touches none of the disk's own keys");
       items.push_back(&entry);
@@ -314,7 +325,8 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
   std::ranges::sort(items, {}, &Entry::key);
   std::vector<Entry> stored;
   stored.reserve(items.size());
-  rocksdb::WriteBatch batch;
+  // A change is seldom longer than its save, and is in the batch twice: by its key and in the log.
+  rocksdb::WriteBatch batch(2 * bytes + kSealBytes);
   std::set<Slot> erased;
   for (const Entry* item : items) {
     if (stored.empty() || stored.back().key != item->key) stored.push_back({item->key});
@@ -329,23 +341,29 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
   if (auto status = read_values(stored); !status.ok()) return status;
 
   std::string changes;
+  changes.reserve(bytes);
   auto first = items.begin();
-  for (const auto& [key, held] : stored) {
+  for (std::size_t i = 0; i < stored.size(); ++i) {
+    const auto& [key, held] = stored[i];
+    recent_.look_ahead(stored, i);
+    if (items.end() - first > kItemsAhead) fetch_early(*first[kItemsAhead]);
     const Value before = forgetting_.kept(key, held);
     Value newest = before;
     auto end = first;
     for (; end != items.end() && (*end)->key == key; ++end) {
       const Value& sent = (*end)->value;
+      if (sent == kAbsent) continue;
       Value left = forgetting_.kept(key, forgetting_.accepted(key, newest, sent));
       // What an update leads to has the held value in it.
       newest = is_proposal(sent) && left != kAbsent ? std::move(left) : merged(newest, left);
     }
-    if (newest != before) {
+    const bool changed = newest != before;
+    if (changed) {
       batch.Put(key, bytes_of(newest));
       if (is_erasure(key)) batch.Put(std::string(kErasurePrefix).append(key), bytes_of(newest));
       append_entry(changes, key, newest);
     }
-    recent_.set(key, newest != before ? newest : held);
+    recent_.set(key, changed ? newest : held);
     const Value shown = forgetting_.shown(key, newest);
     for (; first != end; ++first) (*first)->value = shown;
   }
@@ -354,6 +372,7 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
   }
   for (std::size_t i = 0; i < merges.size(); ++i) {
     std::string& values = merges[i].values.emplace();
+    values.reserve(merges[i].entries.size());
     for (const Entry& answer : entries[i]) values += bytes_of(answer.value);
   }
   return rocksdb::Status::OK();

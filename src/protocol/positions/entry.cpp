@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/core/invariant.h"
+#include "protocol/positions/encoded.h"
 
 namespace convoy::store {
 namespace {
@@ -15,7 +16,7 @@ constexpr std::size_t kSlotBytes = 2;
 constexpr std::size_t kLectureBytes = 4;
 constexpr std::size_t kLengthBytes = 2;
 constexpr std::size_t kNoteNameBytes = kSlotBytes + sizeof(XXH128_hash_t);
-constexpr std::size_t kUsualEntryBytes = 48;  // Or more.
+constexpr std::size_t kUsualEntryBytes = 96;  // Or more.
 
 const unsigned char* data_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
@@ -85,7 +86,7 @@ void append_entry(std::string& packed, std::string_view key, const Value& value)
 
 std::optional<std::vector<Entry>> unpack_entries(std::string_view packed) {
   std::vector<Entry> entries;
-  entries.reserve(packed.size() / kUsualEntryBytes);
+  entries.reserve(1 + packed.size() / kUsualEntryBytes);
   while (!packed.empty()) {
     if (packed.size() < kLengthBytes) return std::nullopt;
     const std::size_t key_bytes = endian::load_big_u16(data_of(packed));
@@ -93,9 +94,11 @@ std::optional<std::vector<Entry>> unpack_entries(std::string_view packed) {
     if (packed.size() <= key_bytes) return std::nullopt;
     const std::string_view key = packed.substr(0, key_bytes);
     packed.remove_prefix(key_bytes);
-    std::optional<Value> value = take_value(packed);
-    if (!is_key(key) || !value) return std::nullopt;
-    entries.push_back({key, *std::move(value)});
+    const std::string_view encoded = take_encoded(packed);
+    if (!is_key(key) || encoded.empty()) return std::nullopt;
+    Entry& entry = entries.emplace_back();
+    entry.key = key;
+    set_encoded(entry.value, encoded);
   }
   return entries;
 }

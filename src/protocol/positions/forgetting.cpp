@@ -5,8 +5,20 @@
 #include <utility>
 
 #include "protocol/positions/clock_epoch.h"
+#include "protocol/positions/encoded.h"
 
 namespace convoy::store {
+namespace {
+
+// Whether it is a record that Forgetting::age would leave as it is, as it does nearly all.
+bool is_fresh(const Value& value, const Expiry& expiry) {
+  const Day day = day_of(value);
+  return day != 0 && (expiry.latest == 0 || day <= expiry.latest + 1U) &&
+         day >= std::max(expiry.drop_before, expiry.hide_before) &&
+         day_of_epoch(earliest_time(value)) >= expiry.hide_before;
+}
+
+}  // namespace
 
 PositionKey erasure_key(std::string_view student) {
   XXH128_canonical_t hash;
@@ -73,7 +85,9 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
     return fact->keep_until < expiry_.drop_facts_before ? kAbsent : value;
   }
   const PositionRecord* erasure = erasure_of(key);
-  if (erasure == nullptr && (expiry_.hide_before == 0 || is_erasure(key))) return value;
+  if (erasure == nullptr &&
+      (expiry_.hide_before == 0 || is_erasure(key) || is_fresh(value, expiry_)))
+    return value;
   std::optional<PositionRecord> record = decode_value(value);
   if (record && erasure != nullptr) record = merged(*record, *erasure);
   if (!record) return kAbsent;
@@ -82,7 +96,7 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
       record->erased == erasure->erased)
     return kAbsent;
   if (expiry_.hide_before != 0 && !age(*record)) return kAbsent;
-  return encode_value(*record);
+  return encode_record(*record);
 }
 
 Value Forgetting::accepted(std::string_view key, const Value& held, const Value& sent) const {
@@ -91,13 +105,13 @@ Value Forgetting::accepted(std::string_view key, const Value& held, const Value&
   // A kept record has its erasure in it.
   std::optional<PositionRecord> record = decode_value(held);
   if (const PositionRecord* erasure = record ? nullptr : erasure_of(key)) record = *erasure;
-  record = convoy::accepted(record, *update);
-  return record ? encode_value(*record) : kAbsent;
+  const std::optional<PositionRecord> saved = convoy::accepted(record, *update);
+  return saved ? encode_record(*saved) : kAbsent;
 }
 
 Value Forgetting::shown(std::string_view key, const Value& value) const {
   const PositionRecord* erasure = erasure_of(key);
-  return erasure == nullptr ? value : merged(value, encode_value(*erasure));
+  return erasure == nullptr ? value : merged(value, encode_record(*erasure));
 }
 
 }  // namespace convoy::store

@@ -85,6 +85,8 @@ PositionRecord merged(const PositionRecord& one, const PositionRecord& other) {
                       .origin = std::max(one.origin, other.origin),
                       .day = std::max(one.day, other.day),
                       .redated = std::max(one.redated, other.redated)};
+  both.rows.reserve(one.rows.size() + other.rows.size());
+  both.marks.reserve(one.marks.size() + other.marks.size());
   for (const PositionRecord* side : {&one, &other}) {
     for (const PlaceMark& mark : side->marks) {
       if (mark.generation >= both.generation) add(both.marks, mark);

@@ -111,7 +111,7 @@ PositionRecord row_and_mark(const PositionRecord& held, const PlaceUpdate& updat
   }
   row.generation = std::clamp(row.generation, held.generation, row.time);
   if (mark != nullptr) row.generation = std::max(row.generation, mark->generation);
-  change.rows = {std::move(row)};
+  change.rows.push_back(std::move(row));
   return change;
 }
 

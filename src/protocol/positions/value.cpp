@@ -2,6 +2,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
+#include "protocol/positions/encoded.h"
 #include "protocol/positions/entry.h"
 
 namespace convoy::store {
@@ -28,10 +29,12 @@ constexpr unsigned char kHasFrom = 4;
 constexpr unsigned char kHasBeganAt = 8;
 constexpr unsigned char kHasRuns = 16;
 
+constexpr std::size_t kUsualValueBytes = 80;  // Or more.
+
 constexpr unsigned char flag_if(bool set, unsigned char flag) { return set ? flag : 0; }
 
 struct Writer {
-  Value value;
+  Value& value;
 
   template <std::integral... Numbers>
   void operator()(Numbers... numbers) {
@@ -52,16 +55,17 @@ struct Reader {
   template <std::integral... Numbers>
   void operator()(Numbers&... numbers) {
     valid = valid && rest.size() >= (sizeof numbers + ...);
-    if (valid) {
-      (take(numbers), ...);
-    } else {
-      ((numbers = 0), ...);
-    }
+    if (!valid) return static_cast<void>(((numbers = 0), ...));
+    const char* next = rest.data();
+    rest.remove_prefix((sizeof numbers + ...));
+    (take(next, numbers), ...);
   }
-  void take(auto& number) {
-    std::memcpy(&number, rest.data(), sizeof number);
-    boost::endian::big_to_native_inplace(number);
-    rest.remove_prefix(sizeof number);
+  template <typename Number>
+  static void take(const char*& next, Number& number) {
+    Number big = 0;
+    std::memcpy(&big, next, sizeof big);
+    number = boost::endian::big_to_native(big);
+    next += sizeof big;
   }
   void require(bool holds) { valid = valid && holds; }
 };
@@ -133,7 +137,7 @@ void write(Writer& out, const PlayedRuns& runs) {
   for (const PlayedRun& run : runs) out(run.first, run.end);
 }
 
-void write_in_order(Writer& out, const PositionRecord& record) {
+[[gnu::flatten]] void write_in_order(Writer& out, const PositionRecord& record) {
   const unsigned char flags = flags_of(record);
   out.value.reserve(64 * (1 + record.rows.size()) + 44 * record.marks.size() - 24);
   out(kRecord, flags, record.day, static_cast<std::uint16_t>(record.rows.size()),
@@ -161,16 +165,22 @@ void write(Writer& out, const Fact& fact) {
   for (const auto& [name, value] : fact.entries) out(name, value);
 }
 
-void read(Reader& in, Place& row) {
+// Gives the row's later fields, and does not put them in it.
+std::string_view read_known(Reader& in, Place& row) {
   unsigned char flags = 0;
   std::uint8_t later_bytes = 0;
   row_fields(in, row, flags, later_bytes);
   row.restored = (flags & kRestored) != 0;
   row.migrated = (flags & kMigrated) != 0;
   in.require(flags == flags_of(row) && later_bytes <= in.rest.size());
-  if (!in.valid || later_bytes == 0) return;
-  row.later = in.rest.substr(0, later_bytes);
+  if (!in.valid) return {};
+  const std::string_view later(in.rest.data(), later_bytes);
   in.rest.remove_prefix(later_bytes);
+  return later;
+}
+
+void read(Reader& in, Place& row) {
+  if (const std::string_view later = read_known(in, row); !later.empty()) row.later = later;
 }
 
 void read(Reader& in, PlayedRuns& runs) {
@@ -180,25 +190,61 @@ void read(Reader& in, PlayedRuns& runs) {
   for (PlayedRun& run : runs) in(run.first, run.end);
 }
 
-PositionRecord read_record(Reader& in) {
-  unsigned char flags = 0;
+struct Counts {
   std::uint16_t rows = 0;
   std::uint8_t marks = 0;
-  PositionRecord record;
-  in(flags, record.day, rows, marks);
+};
+
+// All that comes before the rows.
+Counts read_head(Reader& in, PositionRecord& record) {
+  unsigned char flags = 0;
+  Counts counts;
+  in(flags, record.day, counts.rows, counts.marks);
   optional_fields(in, record, flags);
   record.progress.watched = (flags & kIsWatched) != 0;
-  record.rows.reserve(std::min<std::size_t>(rows, kMostRows));
-  while (in.valid && record.rows.size() < rows) read(in, record.rows.emplace_back());
-  record.marks.resize(marks);
-  for (PlaceMark& mark : record.marks) mark_fields(in, mark);
-  read(in, record.progress.runs);
-  in.require(flags == flags_of(record) && is_in_order(record));
-  return record;
+  in.require(flags == flags_of(record) && counts.marks <= kMostMarks);
+  return counts;
 }
 
-PlaceUpdate read_update(Reader& in) {
-  PlaceUpdate update;
+// It leaves the order of the lists to check_record, which every Value has passed.
+[[gnu::flatten]] void read(Reader& in, PositionRecord& record) {
+  const Counts counts = read_head(in, record);
+  record.rows.reserve(std::min<std::size_t>(counts.rows, kMostRows));
+  while (in.valid && record.rows.size() < counts.rows) read(in, record.rows.emplace_back());
+  record.marks.reserve(counts.marks);
+  while (record.marks.size() < counts.marks) mark_fields(in, record.marks.emplace_back());
+  read(in, record.progress.runs);
+}
+
+// Checks a record, and gives its earliest_time. Flattened, it loads only the fields that it tests.
+[[gnu::flatten]] WallTime check_record(Reader& outer) {
+  Reader in = outer;  // A copy stays in registers.
+  PositionRecord head;
+  const Counts counts = read_head(in, head);
+  WallTime earliest = std::numeric_limits<WallTime>::max();
+  std::uint64_t viewing = 0;
+  const auto note = [&](const auto& item, std::size_t index) {
+    in.require(index == 0 || item.viewing > viewing);
+    viewing = item.viewing;
+    if (item.time != 0 && item.time < earliest) earliest = item.time;
+  };
+  for (std::size_t index = 0; in.valid && index < counts.rows; ++index) {
+    Place row;
+    read_known(in, row);
+    note(row, index);
+  }
+  for (std::size_t index = 0; in.valid && index < counts.marks; ++index) {
+    PlaceMark mark;
+    mark_fields(in, mark);
+    note(mark, index);
+  }
+  read(in, head.progress.runs);
+  in.require(are_joined(head.progress.runs));
+  outer = in;
+  return earliest;
+}
+
+void read(Reader& in, PlaceUpdate& update) {
   LectureCut& cut = update.cut;
   unsigned char flags = 0;
   Frame from = 0;
@@ -213,11 +259,9 @@ PlaceUpdate read_update(Reader& in) {
   if ((flags & kHasRuns) != 0) read(in, update.runs.emplace());
   in.require(flags == flags_of(update) && from == update.from.value_or(0) &&
              began_at == update.began_at.value_or(0) && (!update.runs || are_joined(*update.runs)));
-  return update;
 }
 
-Fact read_fact(Reader& in) {
-  Fact fact;
+void read(Reader& in, Fact& fact) {
   std::uint16_t count = 0;
   in(fact.keep_until, count);
   in.valid = in.valid && count <= Fact::kMostEntries;
@@ -227,14 +271,16 @@ Fact read_fact(Reader& in) {
     in.valid = in.valid && (fact.entries.empty() || fact.entries.rbegin()->first < entry.first);
     fact.entries.insert(fact.entries.end(), entry);
   }
-  return fact;
 }
 
 template <typename Thing>
-std::optional<Thing> decode(const Value& value, unsigned char kind, Thing (*read_thing)(Reader&)) {
-  if (value.empty() || value.front() != kind) return std::nullopt;
-  Reader in{bytes_of(value).substr(1)};
-  return read_thing(in);
+std::optional<Thing> decode(const Value& value, unsigned char kind) {
+  std::optional<Thing> thing;
+  if (!value.empty() && value.front() == kind) {
+    Reader in{bytes_of(value).substr(1)};
+    read(in, thing.emplace());
+  }
+  return thing;
 }
 
 // A record that is dated today may hold rows and marks that have expired by their own times.
@@ -252,7 +298,7 @@ Value blanked_like(const Value& answer, const Value& sent) {
     return held.day != 0 && held.mark_of(mark.viewing) == nullptr;
   };
   marks.erase(std::remove_if(marks.begin(), marks.end(), has_expired), marks.end());
-  return encode_value(*record);
+  return encode_record(*record);
 }
 
 // Records and updates have their day at one offset, so neither is decoded for it.
@@ -265,54 +311,80 @@ bool has_day(const Value& value) {
 }  // namespace
 
 Value encode_value(const Written& written) {
-  Writer out;
+  Value value;
+  Writer out{value};
   std::visit([&](const auto& thing) { write(out, thing); }, written);
-  return std::move(out.value);
+  return value;
+}
+
+Value encode_record(const PositionRecord& record) {
+  Value value;
+  Writer out{value};
+  write(out, record);
+  return value;
 }
 
 std::optional<PositionRecord> decode_value(const Value& value) {
-  return decode(value, kRecord, read_record);
+  return decode<PositionRecord>(value, kRecord);
 }
 
 std::optional<PlaceUpdate> decode_update(const Value& value) {
-  return decode(value, kUpdate, read_update);
+  return decode<PlaceUpdate>(value, kUpdate);
 }
 
-std::optional<Fact> decode_fact(const Value& value) { return decode(value, kFact, read_fact); }
+std::optional<Fact> decode_fact(const Value& value) { return decode<Fact>(value, kFact); }
 
-std::optional<Value> take_value(std::string_view& bytes) {
+WallTime earliest_time(const Value& record) {
+  Reader in{bytes_of(record).substr(1)};
+  return check_record(in);
+}
+
+std::string_view take_encoded(std::string_view& bytes) {
   Reader in{bytes};
   unsigned char kind = 0;
   in(kind);
   if (kind == kRecord) {
-    read_record(in);
+    check_record(in);
   } else if (kind == kUpdate) {
-    read_update(in);
+    PlaceUpdate update;
+    read(in, update);
   } else if (kind == kFact) {
-    read_fact(in);
+    Fact fact;
+    read(in, fact);
   } else if (kind != kAbsent.front()) {
-    return std::nullopt;
+    return {};
   }
-  if (!in.valid) return std::nullopt;
-  std::optional<Value> value(std::in_place, bytes.size() - in.rest.size(),
-                             boost::container::default_init);
-  std::memcpy(value->data(), bytes.data(), value->size());
+  if (!in.valid) return {};
+  const std::string_view encoded = bytes.substr(0, bytes.size() - in.rest.size());
   bytes = in.rest;
+  return encoded;
+}
+
+void set_encoded(Value& value, std::string_view encoded) {
+  value.resize(encoded.size(), boost::container::default_init);
+  std::memcpy(value.data(), encoded.data(), encoded.size());
+}
+
+std::optional<Value> take_value(std::string_view& bytes) {
+  std::optional<Value> value;
+  if (const std::string_view encoded = take_encoded(bytes); !encoded.empty())
+    set_encoded(value.emplace(), encoded);
   return value;
 }
 
 std::optional<Value> parse_value(std::string_view bytes) {
   std::optional<Value> value = take_value(bytes);
-  return bytes.empty() ? value : std::nullopt;
+  if (!bytes.empty()) value.reset();
+  return value;
 }
 
 std::optional<std::vector<Value>> unpack_values(std::string_view bytes) {
   std::vector<Value> values;
-  values.reserve(bytes.size() / Value::static_capacity);
+  values.reserve(1 + bytes.size() / kUsualValueBytes);
   while (!bytes.empty()) {
-    std::optional<Value> value = take_value(bytes);
-    if (!value) return std::nullopt;
-    values.push_back(*std::move(value));
+    const std::string_view encoded = take_encoded(bytes);
+    if (encoded.empty()) return std::nullopt;
+    set_encoded(values.emplace_back(), encoded);
   }
   return values;
 }
@@ -321,7 +393,7 @@ Value merged(const Value& one, const Value& other) {
   if (one == other || other == kAbsent) return one;
   if (one == kAbsent) return other;
   if (const auto first = decode_value(one), second = decode_value(other); first && second) {
-    return encode_value(convoy::merged(*first, *second));
+    return encode_record(convoy::merged(*first, *second));
   }
   if (const auto first = decode_fact(one), second = decode_fact(other); first && second) {
     return encode_value(convoy::merged(*first, *second));

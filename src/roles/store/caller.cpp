@@ -57,8 +57,13 @@ void Caller::tell(Time now, const Address& address, pb::Request request) {
 }
 
 Task<pb::Reply> Caller::ask(Time& now, Address address, pb::Request request) {
-  Replies replies = co_await ask_all(now, std::vector(1, address), std::move(request));
-  co_return std::move(replies[address]);
+  const Message message = encode(std::move(request));
+  co_return co_await called_back<pb::Reply>(now, [&](auto done) {
+    const auto pass_on = [done](Time then, const pb::Reply* reply) {
+      reply != nullptr ? done(then, *reply) : done(then);
+    };
+    if (!call(now, address, message, pass_on)) timers_.emplace(now, done);
+  });
 }
 
 Task<Caller::Replies> Caller::ask_all(Time& now, const std::vector<Address>& addresses,

@@ -180,6 +180,8 @@ Day Retention::hear(Time now, const Shard& shard, std::size_t own_seat, std::siz
 std::string Retention::stamp(Time now, const std::vector<Entry>& entries) const {
   const Day day = std::max({today(now), expiry_.hide_before, vouched_ ? latest_proven_ : Day{0}});
   std::string packed;
+  if (!entries.empty())
+    packed.reserve(entries.size() * (sizeof(Entry) + entries.front().key.size()));
   for (const auto& [key, value] : entries) append_entry(packed, key, dated(value, day));
   return packed;
 }
