@@ -183,7 +183,11 @@ bool Room::judge_backlog(const Work& flowing) {
   const Work expected = (totals_->expected - before_trouble_.expected) * (1 / to_seconds(lasted));
   const double through =
       done_since(before_trouble_).frames / expected.frames * (sent > 0 ? delivered / sent : 1);
-  const double behind = to_seconds(lasted) * (1 - through);
+  // Viewers who have dialled anew wait unfed for their saves, so what still flows may well get
+  // through. Then only the backlog's depth tells.
+  const bool choked = links_.backlog() > promise::kLongestBurst &&
+                      flowing.frames < offered_.frames * kFitsAfterCollapse;
+  const double behind = choked ? to_seconds(links_.backlog()) : to_seconds(lasted) * (1 - through);
   // The first second says most, as later players dial anew and TCP repeats itself.
   if (expected.frames > offered_.frames) offered_ = expected;
   if (lasted <= kLasting || expected.frames * through > fits_.frames) fits_ = expected * through;

@@ -144,7 +144,7 @@ Day Retention::hear(Time now, const Shard& shard, std::size_t own_seat, std::siz
   peers_.at(peer_seat - (peer_seat > own_seat ? 1 : 0)) = heard;
   Day all_want = wanted();
   Day any_wants = wanted();
-  Day latest = std::max(today_, latest_proven_);
+  Day latest = today_;
   Day peers_hide = std::numeric_limits<Day>::max();
   for (const std::optional<Peer>& peer : peers_) {
     all_want = std::min(all_want, peer.value_or(Peer()).wanted);
@@ -164,6 +164,8 @@ Day Retention::hear(Time now, const Shard& shard, std::size_t own_seat, std::siz
   const Day known =
       std::max({expiry_.hide_before, heard.in_force, has_heard_enough_ ? agreed : Day{0}});
   if (!vouched_ && has_heard_enough_ && today_ != 0) take_peers_time();
+  // Records are dated anew by it, so it must not be a new disk's guess.
+  latest = vouched_ && latest != 0 ? std::max(latest, latest_proven_) : 0;
   const Day proven = reached_by_most(proven_, &Peer::proven);
   const Day hide_before =
       std::clamp(known, std::min(all_want, first_day_kept_on(proven)), any_wants);

@@ -4,6 +4,7 @@
 
 #include "roles/store/layout_change.h"
 #include "roles/store/operated_store.h"
+#include "roles/store/retention.h"
 #include "roles/store/rocks_disk_fixture.h"
 
 namespace convoy::store {
@@ -131,6 +132,26 @@ TEST_F(ClockSteps, ASaveDuringAJumpLastsItsDaysOnceTheClocksAreMended) {
   EXPECT_EQ(store.place(), 1000);
   store.set_day(kToday + 32);
   EXPECT_EQ(store.place(), std::nullopt);
+}
+
+// A record from a jump is dated anew. By a slow clock, it would expire when that is mended.
+TEST_F(ClockSteps, ANewDiskDatesNothingAnewByClocksThatHaveSteppedBack) {
+  testing::SimulatedDisk disk(store.world.host("new"), store.world.random());
+  static constexpr Day kSlow = kToday - 100;
+  const auto clocks = [] { return RetentionSettings::Clocks{.wall = kSlow * 24h}; };
+  Retention retention(disk, {.days = 30, .clocks = clocks}, {});
+  pb::Reply reply;
+  reply.set_today(kSlow);
+  reply.set_first_day_wanted(kSlow - 30);
+  reply.set_day_proven(kSlow);
+  reply.set_latest_day_proven(kToday);
+  for (const std::size_t peer : {1, 2}) retention.hear({}, Shard(3), 0, peer, reply, 0);
+  const PositionRecord fast{.rows = {{9, 1, 1000, epoch_of_day(kToday)}}, .day = kToday + 200};
+  std::string entries;
+  append_entry(entries, encode_key(kAda), encode_value(fast));
+  disk.merge(entries, [](auto&&...) {});
+  store.world.run_for(1s);
+  EXPECT_EQ(decode_value(disk.contents.entries.at(encode_key(kAda))).value().redated, kToday);
 }
 
 TEST_F(ClockSteps, StepsBackOfEveryClockDeleteNothing) {

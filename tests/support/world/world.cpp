@@ -73,6 +73,7 @@ LinkId World::dial(Host& from, const Address& to, LinkHandler& handler, Packet f
   pipes_.emplace(link, Pipe{&from, &target});
   pipes_.emplace(link ^ 1, Pipe{&target, &from});
   push(link, std::move(first));
+  pipes_.at(link).unheard = target.node_handler_ == nullptr && target.viewer_handler_ == nullptr;
   return link;
 }
 
@@ -85,7 +86,8 @@ void World::push(LinkId sender, Packet packet) {
                            pipe.from->distance_ + pipe.to->distance_ +
                            between_sites_[pipe.from->site_][pipe.to->site_];
   const std::size_t size = packet.bytes ? packet.bytes->size() : 0;
-  const Duration wait = pipe.from->machine_.transmit(now_, size);
+  // TCP sends no data before its handshake has succeeded.
+  const Duration wait = pipe.unheard ? 0s : pipe.from->machine_.transmit(now_, size);
   const Duration queued = std::min(wait, Machine::kLinkQueue);
   // TCP gives each link a fair share, so one that sends little waits for the queue alone.
   packet.arrival = now_ + one_way + (size < kLightMessageBytes ? queued : wait);

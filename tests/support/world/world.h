@@ -159,6 +159,7 @@ class World {
     std::size_t bytes = 0;
     std::size_t unacknowledged = 0;  // Though delivered.
     bool closed = false;
+    bool unheard = false;  // Nothing listened when it was dialled.
     bool printed = false;
     PathState path;
     Time last_acknowledged;
