@@ -1,8 +1,8 @@
 # One pass takes a stream from the reserve on each edge
 
-**State:** fixed while a director is in reach. Open without one
+**State:** fixed
 
-**Cost:** While the reserve is in use, each edge hears up to 128 claims a second, of 28 bytes, from every edge
+**Cost:** While the reserve is in use, each edge hears up to 128 claims a second, of 28 bytes, from every edge. With no director, an edge that claims keeps a link to each other edge until 10 s after its last claim
 
 Shown again by an independent tester (a model). In a full cluster, a student who was playing sent `recover` with her pass to two more edges, and both served her.
 
@@ -18,9 +18,14 @@ An edge that feeds the same pass gives it up, or claims it back if its own reque
 An edge claims only for a viewer whose TCP still answers, as a player may have hung up unheard and gone back to its first edge.
 A pass that has lost three times on an edge, each within a minute of the last, is a newcomer's there. One loss proves nothing: an edge that its viewer cannot reach loses the pass too.
 
-**What is left.** A copy lasts about two seconds, three times a minute. With no director it lasts until one returns. A copy that takes no frames still holds a place on each edge.
+**With no director.** We had argued that edges then hear nothing of each other. That was wrong, as an independent reviewer (a model) pointed out: they already ask their witnesses.
+An edge that hears no director now sends its claims to every edge of its last map, on the witnesses' port. An edge that still has a director answers with its own claims on that link.
+Nothing confirms that all have heard, so each such claim is made once more when a director is back. Nothing is sent unless a pass is being claimed.
 
-**Test.** Three tests of `ACopiedPass` fail without the fix, and the fourth guards against it. The tester's script passes. `KnownBug.WithNoDirectorAPassIsOwedAStreamOnEveryEdge` is expected to fail.
+**Considered: passing claims from witness to witness.** Each edge chooses its four witnesses by a hash, so in a large zone about 2% are nobody's, and each claim would arrive four times. Sent directly, an edge receives the bytes that a director would have sent it.
+One edge could stand in for the director, but the reserve is in use just when some edge is dead.
 
-**Why it stays without a director.** Edges then hear nothing of each other. An edge that is shown a pass has received the same bytes whether the first edge has died or still feeds it, and it must admit in the first case.
-The claims could go through the stream servers or the store instead, which would leave the same hole whenever those are the ones out of reach. It takes a full cluster, no director and a signed-in student who copies her pass, all at once, and `convoy sign-out` ends it with no director.
+**What is left** is a limit. A copy lasts about two seconds, three times a minute, and as long as a cut between the two edges if there is no director either. A copy that takes no frames still holds a place on each edge.
+
+**Test.** Three tests of `ACopiedPass` fail without claims, and `WhoseViewerIsOutOfReachEndsNothing` guards against them. The tester's script passes.
+`FeedsOneConnectionWithNoDirector` and `IsFoundOnAnEdgeThatAloneHearsNoDirector` fail without the direct claims, and `IsClaimedAgainWhenAnEdgeThatReachedNobodyIsBack` guards against them.

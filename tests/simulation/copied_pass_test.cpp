@@ -71,6 +71,50 @@ TEST_F(ACopiedPass, ThatKeepsComingBackIsANewcomers) {
   EXPECT_TRUE(plays(clients.front()));
 }
 
+TEST_F(ACopiedPass, FeedsOneConnectionWithNoDirector) {
+  for (DirectorNode& director : simulation.cluster().directors) simulation.cluster().kill(director);
+  run_for(3s);
+  const Client& one = show_to(1, 1);
+  const Client& other = show_to(2, 1);
+  run_for(3s);
+  EXPECT_TRUE(plays(clients.front()));
+  EXPECT_FALSE(plays(one));
+  EXPECT_FALSE(plays(other));
+
+  const Client& latest = show_to(1, 3);
+  run_for(3s);
+  EXPECT_TRUE(plays(latest));
+  EXPECT_FALSE(plays(clients.front()));
+}
+
+TEST_F(ACopiedPass, IsFoundOnAnEdgeThatAloneHearsNoDirector) {
+  Cluster& cluster = simulation.cluster();
+  for (DirectorNode& director : cluster.directors)
+    cluster.cut(director.address(), cluster.edges[1].address(), cluster.edges[1]);
+  run_for(3s);
+  const Client& copy = show_to(1, 1);
+  run_for(3s);
+  EXPECT_FALSE(copy.frames.empty());
+  EXPECT_FALSE(plays(copy));
+  EXPECT_TRUE(plays(clients.front()));
+}
+
+TEST_F(ACopiedPass, IsClaimedAgainWhenAnEdgeThatReachedNobodyIsBack) {
+  Cluster& cluster = simulation.cluster();
+  EdgeNode& apart = cluster.edges[1];
+  for (DirectorNode& director : cluster.directors)
+    cluster.cut(director.address(), apart.address(), apart);
+  cluster.cut(apart.address(), cluster.edges[0].address(), apart);
+  run_for(3s);
+  const Client& copy = show_to(1, 1);
+  run_for(15s);
+  EXPECT_TRUE(plays(copy));
+  cluster.repair(apart);
+  run_for(15s);
+  EXPECT_FALSE(plays(copy));
+  EXPECT_TRUE(plays(clients.front()));
+}
+
 // As when a player has gone back to its first edge, and the other cannot hear it hang up.
 TEST_F(ACopiedPass, WhoseViewerIsOutOfReachEndsNothing) {
   const Client& abandoned = show_to(1, 2);

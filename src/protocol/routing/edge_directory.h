@@ -79,7 +79,8 @@ class EdgeDirectory {
                                                     Time /*since*/) const {
     return wire::EdgeHealth::kUnknown;
   }
-  // Has every edge told. False if that cannot be done just now.
+  virtual bool has_director() const { return true; }
+  // Has every edge told, or with no director those in reach. False if that cannot be done just now.
   virtual bool claim(const PassClaim& /*claim*/) { return false; }
   // Those heard since the last call. None are kept for an edge that has stopped asking.
   virtual std::vector<PassClaim> take_claims(Time /*now*/) { return {}; }

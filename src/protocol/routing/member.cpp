@@ -167,8 +167,9 @@ bool Member::others_have_room() const {
 Time Member::poll(Time now) {
   if (now >= forfeit_ends_) set_zone_level(granted_level_);
   if (now - control::kSilenceLimit > poll_due_) forfeit_zone_level(now);
-  return poll_due_ = std::min({watch_for_stalls(now), consult_witnesses(now), tend_link(now),
-                               learn_without_director(now), forfeit_ends_});
+  return poll_due_ =
+             std::min({watch_for_stalls(now), consult_witnesses(now), tend_link(now),
+                       learn_without_director(now), claims_.poll(now, joined_), forfeit_ends_});
 }
 
 // A node that carries load reports its own stalls, as only it can tell them from too much work.
@@ -217,12 +218,18 @@ void Member::Questions::on_message(Time now, LinkId link, Encoding encoding,
                                    std::string_view message) {
   if (!EditionInquiry::is_question(message)) {
     if (!member.source_.store_reached) return member.network_.close(link);
+    if (member.claims_.hear_caller(now, link, message)) return;
     return member.witnesses_.on_message(now, link, encoding, message);
   }
   EditionExchange& editions = member.editions_;
   editions.consult_library();
   if (editions.waiting() && editions.known().empty()) return member.network_.close(link);
   member.network_.send(link, Encoding::kBinary, EditionInquiry::answer(editions.known()));
+}
+
+void Member::Questions::on_close(Time now, LinkId link) {
+  member.witnesses_.on_close(now, link);
+  member.claims_.on_close(now, link);
 }
 
 Time Member::consult_witnesses(Time now) {

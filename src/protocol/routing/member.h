@@ -73,7 +73,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   // Nodes that may reach the store when this edge does not: its stream servers and other edges in
   // turn, as either may be cut off with it. One may be listed more than once.
   std::vector<Address> relays() const;
-  // For the links on which others ask this node about the library, or an edge about the store.
+  // For the links on which others ask this node about the library, or an edge about the store,
+  // and on which edges with no director claim passes.
   LinkHandler& witness() { return questions_; }
 
   std::uint64_t revision() const override { return revision_; }
@@ -94,7 +95,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
                                             Time since) const override {
     return witnesses_.health_of(now, edge, since);
   }
-  bool claim(const PassClaim& claim) override { return joined_ && claims_.add(claim); }
+  bool has_director() const override { return joined_; }
+  bool claim(const PassClaim& claim) override { return claims_.add(claim, joined_); }
   std::vector<PassClaim> take_claims(Time now) override { return claims_.take(now); }
   wire::Route route(Time now, const RouteKey& group, Frame lecture_frames) const override;
   std::optional<Address> better_edge(Time now, const RouteKey& group, Frame lecture_frames,
@@ -139,7 +141,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   struct Questions final : LinkHandler {
     explicit Questions(Member& asked) : member(asked) {}
     void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
-    void on_close(Time now, LinkId link) override { member.witnesses_.on_close(now, link); }
+    void on_close(Time now, LinkId link) override;
 
     Member& member;
   };
@@ -172,12 +174,12 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   MemberConfig config_;
   LoadSource source_;
   EditionExchange editions_;
-  ClaimExchange claims_;
   EditionInquiry inquiry_{network_};
   Time inquiry_ends_{};
   Questions questions_{*this};
   Random random_;
   Router router_;
+  ClaimExchange claims_{network_, config_.self.name, router_.map()};
   Witnesses witnesses_{network_, config_.self, router_.map(), source_.store_reached,
                        source_.cut_off_at};
   std::optional<Router> beyond_;  // While it is severed: with the silent zones' edges alone.

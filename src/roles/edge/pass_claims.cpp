@@ -1,5 +1,7 @@
 #include "roles/edge/pass_claims.h"
 
+#include <utility>
+
 #include "base/core/promises.h"
 #include "roles/edge/entitlements.h"
 
@@ -17,7 +19,9 @@ void PassClaims::on_admitted(Time from, Viewer& viewer, const Viewer::Request& r
   Viewer::Claim& claim = viewer.claim;
   claim.request_ = request.play.request;
   claim.admitted_ = directory_.cluster_clock(request.arrived);
-  if (request.demand == Demand::kOwed) claim.due_ = std::min(claim.due_, from + kTimeToChoose);
+  if (request.demand != Demand::kOwed) return;
+  if (std::exchange(claim.told_directly_, false)) claim.due_ = kNever;
+  claim.due_ = std::min(claim.due_, from + kTimeToChoose);
 }
 
 void PassClaims::begin_round(Time now, bool reserve_in_use) {
@@ -34,7 +38,8 @@ void PassClaims::begin_round(Time now, bool reserve_in_use) {
 
 bool PassClaims::keeps_pass(Time now, Viewer& viewer) {
   Viewer::Claim& claim = viewer.claim;
-  const bool due = can_claim_ && (reserve_in_use_ || claim.contested_) && now >= claim.due_;
+  const bool due = can_claim_ && (reserve_in_use_ || claim.contested_) && now >= claim.due_ &&
+                   (!claim.told_directly_ || directory_.has_director());
   if ((!due && heard_.empty()) || !viewer.place.has_pass()) return true;
   const PassClaim own{Entitlements::pass_id(viewer), claim.request_, claim.admitted_, viewer.round};
   if (const auto rival = heard_.find(own.pass); rival != heard_.end()) {
@@ -46,12 +51,15 @@ bool PassClaims::keeps_pass(Time now, Viewer& viewer) {
     // Its own claim comes back too.
     if (own.beats(rival->second)) {
       claim.contested_ = true;
+      claim.told_directly_ = false;
       if (claim.due_ == kNever) claim.due_ = now;
     }
   }
   if (!due || !in_reach(viewer)) return true;
   can_claim_ = directory_.claim(own);
-  if (can_claim_) {
+  if (!can_claim_) return true;
+  claim.told_directly_ = !directory_.has_director();
+  if (!claim.told_directly_) {
     claim.due_ = kNever;
     claim.contested_ = false;
   }

@@ -227,8 +227,9 @@ struct Viewer {
     friend class PassClaims;
     wire::RequestId request_ = 0;
     Duration admitted_{};
-    Time due_ = kNever;       // Until the other edges have been told.
-    bool contested_ = false;  // One of them feeds the pass too.
+    Time due_ = kNever;           // Until a director has told the other edges.
+    bool contested_ = false;      // One of them feeds the pass too.
+    bool told_directly_ = false;  // With no director, so some may not have heard.
   };
 
   class Conduct {

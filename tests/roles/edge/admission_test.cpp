@@ -570,20 +570,6 @@ TEST_F(Admitting, OvertakenRequestsGiveTheirSlotsBackAtOnce) {
   EXPECT_EQ(streams_served(), 4U);
 }
 
-TEST_F(KnownBug, WithNoDirectorAPassIsOwedAStreamOnEveryEdge) {
-  fill_up_to_the_reserve();
-  Host& host = world.host("other-edge", false);
-  Edge other(host, store, directory, library, {.sign = sign}, 2);
-  host.listen_for_viewers(other);
-  host.add_actor(other);
-  world.run_for(200ms);
-  const wire::Admitted first = clients.front().told<wire::Admitted>().at(0);
-  const Client second(world.host("second", false), "viewer0", recovery(0, first.pass),
-                      "other-edge");
-  world.run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second.frames.empty()), "second.frames.empty()");
-}
-
 TEST_F(Admitting, ANewcomerFindsTheFreeSlotsBehindServersThatAnotherEdgeHasJustFilled) {
   struct Deaf : LinkHandler {
     void on_message(Time, LinkId, Encoding, std::string_view) override {}
