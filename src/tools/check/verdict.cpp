@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
+#include <string_view>
 
 namespace convoy::check {
 namespace {
@@ -92,6 +94,24 @@ bool is_excused(const Suspicion& suspicion, std::span<const Fault> faults) {
   return true;
 }
 
+using OutagesByStudent = std::multimap<std::string_view, const Outage*>;
+
+// A player that has left its stream may go back long after the failure. That is a late recovery,
+// which is judged with its outage, and no second fault.
+bool ends_an_outage(const Suspicion& rewind, const OutagesByStudent& outages,
+                    std::span<const Fault> faults) {
+  if (rewind.no_quorum != NoQuorum::kNeededToo ||
+      !store_may_lack_quorum(faults, rewind.violation, rewind.from, rewind.to)) {
+    return false;
+  }
+  const auto [first, last] = outages.equal_range(rewind.violation.student);
+  return std::any_of(first, last, [&](const auto& entry) {
+    const Outage& outage = *entry.second;
+    return outage.noticed <= rewind.to && rewind.to <= outage.ended &&
+           latest_failure(faults, outage.services, outage.where.time - kInFlight, outage.noticed);
+  });
+}
+
 double worst_rate(Peaks errors, std::span<const Fault> faults) {
   for (const Fault& fault : faults) {
     if (fault.role != "edge" && fault.role != "stream") continue;
@@ -178,8 +198,10 @@ Verdict judge(const Findings& findings, std::span<const Fault> faults) {
                   .examples = findings.examples,
                   .worst_socket_rate = worst_rate(findings.socket_rate_error, faults),
                   .worst_screen_rate = worst_rate(findings.screen_rate_error, faults)};
+  OutagesByStudent outages;
+  for (const Outage& outage : findings.outages) outages.emplace(outage.where.student, &outage);
   for (const Suspicion& suspicion : findings.suspicions) {
-    if (is_excused(suspicion, faults)) {
+    if (is_excused(suspicion, faults) || ends_an_outage(suspicion, outages, faults)) {
       ++verdict.excused[suspicion.violation.promise];
     } else {
       Violation violation = suspicion.violation;

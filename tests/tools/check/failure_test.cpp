@@ -334,6 +334,23 @@ TEST_F(Failure, ARewindNeedsAFailureAndNoQuorumAndMayNotPassTheAcknowledgedPosit
   EXPECT_THAT(violations({server}), Contains(broke("resume", "past the acknowledged position")));
 }
 
+TEST_F(Failure, ALateRewindIsALateRecoveryAndNoWrongFrame) {
+  events.on_feed_lost(now + 100ms, "interrupted");
+  events.on_feed_halted(now + 200ms);
+  now += 4500ms;
+  events.on_rewound(now, next = 480);
+  events.on_feed_started(now, next, kNormalSpeed, 90'000, /*recovery=*/true);
+  events.on_served_by(now, "edge:1", "stream-2");
+  deliver();
+  const auto broken = [&](const std::vector<Fault>& faults) {
+    return judge(findings, faults).violations;
+  };
+  EXPECT_THAT(violations({server, replica, second_replica}),
+              ElementsAre(broke("resume", "no frame for 4.5")));
+  EXPECT_EQ(broken({server, replica})[Promise::kOrder], 1);
+  EXPECT_EQ(broken({replica, second_replica})[Promise::kOrder], 1);
+}
+
 TEST_F(Failure, ASaveOfTheRewoundPlaceCountsAndTheNextIsStillOwed) {
   events.on_feed_lost(now, "interrupted");
   events.on_rewound(now, next = 480);
