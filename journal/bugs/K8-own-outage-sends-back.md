@@ -11,10 +11,11 @@ An independent tester (a model) showed it. Two seconds without Wi-Fi cost all th
 
 **Test.** `Witnessing.FindsOutWhetherASilentEdgeHasFailed`, and "a silence sends nobody back if the successor finds the edge sound" in `tests/scenarios/places.txt`, which both players run.
 
-**A collapsed link.** When one edge of three had its link fall to 15%, about 50 of its 100 viewers went back in the simulation. Three do now that a successor [waits for the edge's answer](own-outage-still-sends-back.md), and takes a late one.
-In that run the director gives the edge up as silent. Counting an edge as sound although its own witnesses' answers are late was tried, and left the same three.
-An edge whose words get through to nobody in time cannot be told from one that is cut off, and for that promise 4 demands going back. `KnownBug.AnEdgeWhoseLinkCollapsesIsTakenForCutOff` shows it.
-It allows six to go back, where it allowed 99. Six seeds gave one to four. With the successor's verdict taken out, 52 go back, and it fails. With only the wait and the late answers taken out, four do, so those two are not what gains most.
+**A collapsed link.** When one edge of three had its link fall to 15%, about 50 of its 100 viewers went back in the simulation. Three did once a successor [waited for the edge's answer](own-outage-still-sends-back.md), and took a late one.
+We blamed those on answers that reach nobody in time, and were wrong. Each of the successor's four ways to a bad verdict was turned into "sound" in turn. Only one mattered: the director had given the edge up as silent, and successors then stopped asking it.
+A witness that leaves the map now stays one while its link is open and no answer is overdue. A dead or frozen edge is dropped as before.
+In 20 runs, with links of 5 to 25%, three or four edges and two moments of losing the quorum, 34 viewers went back before and none after. `AnEdgeWhoseLinkCollapses.IsNotTakenForCutOff` holds one of them.
+What is left is a limit. An edge that answers no successor within 750 ms cannot be told from one that is cut off. Nor is one asked that the director gave up before it had become that successor's witness, as can happen where [not every edge asks every other](../severed-zones.md#the-design).
 
 **An edge that rejects only students** looks sound, so its viewers went on unsaved. A tester (a model) showed that with a firewall, whose viewers had gone back until a close was asked about too.
 No edge can tell it from the outage of those students' own network, but a player can. When a successor with no quorum calls a closed edge sound, both players now dial that edge once more.

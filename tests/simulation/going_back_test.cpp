@@ -1,8 +1,6 @@
 // Only a server's failure may send a viewer back. Here the store loses its quorum around a
 // shortage, and no server fails.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -81,11 +79,9 @@ TEST(ALoneEdge, ExplainsTheCollapseOfItsLinkToThoseWhoDialAnew) {
     EXPECT_EQ(rewinds_in({"", NodeRole::kEdge, Shortage::kLink, 1, 0.15}, after), 0);
 }
 
-// Its viewers and the director give it up before its word can reach them.
-TEST(KnownBug, AnEdgeWhoseLinkCollapsesIsTakenForCutOff) {
-  const auto rewinds = rewinds_in({"", NodeRole::kEdge, Shortage::kLink, 3, 0.15}, -7s);
-  EXPECT_LE(rewinds, 6U);  // Of about 100. A successor waits for its word on the others.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rewinds, 0), "rewinds");
+// The director gives it up, but the other edges still hear it.
+TEST(AnEdgeWhoseLinkCollapses, IsNotTakenForCutOff) {
+  EXPECT_EQ(rewinds_in({"", NodeRole::kEdge, Shortage::kLink, 3, 0.15}, -7s), 0);
 }
 
 }  // namespace

@@ -31,6 +31,11 @@ constexpr std::size_t kWitnessesInOwnZone = 4;
 constexpr std::size_t kWitnessesInOtherZone = 2;
 constexpr std::string_view kQuestion = "store?";
 
+bool is_in(const ClusterMap& map, const Address& edge) {
+  return std::ranges::any_of(map.nodes,
+                             [&](const auto& entry) { return entry.second.address == edge; });
+}
+
 }  // namespace
 
 Time Witnesses::reached() const { return store_reached_().value_or(Time::min()); }
@@ -73,10 +78,13 @@ std::optional<wire::EdgeHealth> Witnesses::health_of(Time now, const Address& ed
                                                      Time since) const {
   using enum wire::EdgeHealth;
   if (edge.empty() || edge == self_.address) return is_sound(now) ? kSound : kUnknown;
-  const auto is_named = [&](const auto& entry) { return entry.second.address == edge; };
-  if (std::ranges::none_of(map_.nodes, is_named)) return kFailed;  // The director has given it up.
-  doubted_[edge] = now + promise::kRecovery;
   const Time overdue = network_.read_until(now) - kTimeToTestify;
+  const auto still_answers = [&](const auto& entry) {
+    return entry.second.for_viewers == edge && entry.second.answers(overdue);
+  };
+  // The director's own link to an edge may be the one that is held up.
+  if (!is_in(map_, edge) && std::ranges::none_of(witnesses_, still_answers)) return kFailed;
+  doubted_[edge] = now + promise::kRecovery;
   for (const auto& [address, witness] : witnesses_) {
     if (witness.for_viewers != edge) continue;
     if (witness.answered >= since) return witness.sound ? kSound : kUnknown;
@@ -130,7 +138,8 @@ Time Witnesses::poll(Time now, Time director_heard) {
   return poll_due_ = next_round_ = now + kRound;
 }
 
-// Each edge has an order of its own, so that no other is asked by them all.
+// Each edge has an order of its own, so that no other is asked by them all. One that the director
+// has given up stays for as long as it answers.
 void Witnesses::choose(Time now) {
   std::erase_if(doubted_, [now](const auto& entry) { return entry.second < now; });
   std::multimap<std::pair<bool, std::uint64_t>, const NodeInfo*> edges;
@@ -148,8 +157,13 @@ void Witnesses::choose(Time now) {
     witness.zone = edge->zone;
     witness.for_viewers = edge->address;
   }
+  const Time overdue = network_.read_until(now) - kTimeToTestify;
   for (const auto& [address, witness] : former) {
-    if (witness.link != 0) network_.close(witness.link);
+    if (witness.answers(overdue) && !is_in(map_, witness.for_viewers)) {
+      witnesses_.emplace(address, witness);
+    } else if (witness.link != 0) {
+      network_.close(witness.link);
+    }
   }
 }
 

@@ -59,6 +59,8 @@ class Witnesses final : public LinkHandler {
     Time answered = Time::min();  // When the question to that answer left.
     bool could_save = false;
     bool sound = false;
+
+    bool answers(Time overdue) const { return link != 0 && owes_since > overdue; }
   };
 
   Time reached() const;
