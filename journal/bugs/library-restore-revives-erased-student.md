@@ -1,7 +1,7 @@
 # A restore of the library brought back an erased student's summaries and marks
 
 **State:** fixed
-**Cost:** a second file beside the ledger. It lacks the erasures of 0.6.0 and earlier, and nothing tells an outdated copy of it
+**Cost:** a second file beside the ledger. It lacks the erasures of 0.6.0 and earlier, which [the command says](restored-vouches-for-unknown-erasures.md)
 
 Found by an independent tester (a model), by reading. The manual told the operator to back up the whole library.
 

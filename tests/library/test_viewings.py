@@ -188,6 +188,39 @@ class InAFolder(unittest.TestCase):
         told = self.cluster.run("lectures", "restored", check=False)
         self.assertEqual((told.returncode, "is damaged" in told.stderr), (1, True), told.stderr)
 
+    def test_a_restore_tells_of_erasures_that_it_cannot_repeat(self) -> None:
+        ledger, noted = (self.folder / "cluster" / name for name in ("erasures.ledger", "erasures.ledger.viewings"))
+
+        def fails_with(words: str, *options: str) -> None:
+            told = self.cluster.run("lectures", "restored", *options, check=False)
+            self.assertEqual((told.returncode, words in told.stderr), (1, True), told.stderr)
+
+        self.cluster.run("positions", "erase", "ada")
+        earlier = {path: path.read_text() for path in (ledger, noted)}
+        self.cluster.run("positions", "erase", "ada")
+        self.cluster.run("positions", "erase", "bea")
+        self.cluster.run("lectures", "restored")
+        latest = ledger.read_text()
+
+        noted.write_text(earlier[noted])
+        fails_with("lacks 2 of the ledger's erasures")
+        ledger.write_text(earlier[ledger])
+        fails_with("missing or outdated")
+        ledger.unlink()
+        noted.unlink()
+        fails_with("missing or outdated")
+
+        ledger.write_text(latest)  # As 0.6.0 leaves it.
+        fails_with("lacks 2 of the ledger's erasures")
+        fails_with("lacks 2 of the ledger's erasures", "--backup-time", "2020-01-01T00:00:00Z")
+        after = max(int(line.split()[1]) for line in latest.splitlines() if line.startswith("erased")) // 10**6 + 1
+        wait_until("a later second", lambda: time.time() > after)
+        self.cluster.run("lectures", "restored", "--backup-time", time.strftime("%FT%TZ", time.gmtime(after)))
+        self.cluster.run("positions", "erase", "ada")
+        fails_with("lacks 1 of the ledger's erasures")
+        self.cluster.run("positions", "erase", "bea")
+        self.cluster.run("lectures", "restored")
+
     def test_support_sees_who_had_no_frame_until_they_are_erased(self) -> None:
         watching = self.replay([(0, "ada", "play", 0)], 300)
         self.addCleanup(watching.kill)

@@ -1,3 +1,5 @@
+#include <absl/time/clock.h>
+#include <absl/time/time.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -35,7 +37,17 @@ struct Options {
   std::string course;
   std::string from;
   std::string to;
+  std::string backup_time;
 };
+
+WallTime parse_backup_time(const std::string& text) {
+  if (text.empty()) return 0;
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) || time < absl::UnixEpoch() ||
+      time > absl::Now())
+    throw std::runtime_error("--backup-time takes a past time, like 2027-01-31T09:00:00Z");
+  return absl::ToUnixMicros(time);
+}
 
 int list_lectures(const Storage& storage, const Options& options) {
   CatalogueScanner scanner(storage);
@@ -185,6 +197,9 @@ Command::Action define_lectures(CLI::App& app) {
       "extras", "Give the sound alone, thumbnails and copies to lectures that lack them");
   CLI::App* restored =
       app.add_subcommand("restored", "Make nodes take a library that was restored from a backup");
+  restored->add_option("--backup-time", options->backup_time,
+                       "When that backup began, like 2027-01-31T09:00:00Z. It has no student who "
+                       "was erased earlier");
   CLI::App* begin =
       app.add_subcommand("begin", "Begin a library in an empty folder, or name an old library");
   add_recording_options(*replace, request)->required();
@@ -228,8 +243,10 @@ Command::Action define_lectures(CLI::App& app) {
                  : kUnconfirmed;
     }
     if (begin->parsed()) return begin_library(*storage, open_storage.cluster()) ? 0 : kUnconfirmed;
-    if (restored->parsed())
-      return take_restored_library(*storage, open_storage.cluster()) ? 0 : kUnconfirmed;
+    if (restored->parsed()) {
+      const WallTime made = parse_backup_time(options->backup_time);
+      return take_restored_library(*storage, open_storage.cluster(), made) ? 0 : kUnconfirmed;
+    }
     if (edit->parsed() || replace->parsed()) {
       if (replace->parsed() && request->file.empty()) throw std::runtime_error("name a file");
       return change_lecture(*storage, open_storage.cluster(), *request, *options);

@@ -183,4 +183,10 @@ void require_current_ledger(const Config& config, const Ledger& ledger, std::uin
   }
 }
 
+bool lacks_what_is_noted(const Config& config, const Ledger& ledger) {
+  if (config.cluster.etcd.empty()) return false;
+  const Notes notes(config);
+  return !notes.stores.empty() && !lacking_in(marks_of(ledger), notes.stores.back().second).empty();
+}
+
 }  // namespace convoy::store

@@ -6,7 +6,7 @@
 #include "roles/store/ledger.h"
 
 // Only something that outlives both a store and its ledger can show a copy of that ledger to be
-// outdated. So etcd has a mark for each erasure and sign-out in each store. Both functions throw
+// outdated. So etcd has a mark for each erasure and sign-out in each store. Each function throws
 // std::runtime_error if it does not answer.
 
 namespace convoy::store {
@@ -18,5 +18,7 @@ bool note_ledger(const Config& config, const std::filesystem::path& path, std::u
 // Throws if it lacks a line that was noted in that store or a later one, unless the present store
 // is another, and has that erasure or sign-out itself. It also throws if that store has no note.
 void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up);
+// Whether it lacks a line that was noted in the latest store.
+bool lacks_what_is_noted(const Config& config, const Ledger& ledger);
 
 }  // namespace convoy::store

@@ -124,8 +124,14 @@ std::string erase_data(Console& console, const Config& config, const std::string
   } catch (const std::exception& error) {
     unnoted.emplace(error.what());
   }
+  Erasures written = ledger.erasures_under({});
+  std::erase_if(written, [&](const auto& erasure) {
+    return erasure.first != erasure_key(student.stored_id).student &&
+           erasure.first != erasure_key(student.unused_id.value_or(student.stored_id)).student;
+  });
   try {
-    erase_viewings(config, issuer, StudentId(without_prefix(student.stored_id)), options.path);
+    erase_viewings(config, issuer, StudentId(without_prefix(student.stored_id)), options.path,
+                   written);
   } catch (const std::exception& error) {
     fail_after(message, "the summaries of viewings are not erased", error);
   }

@@ -169,8 +169,8 @@ bool take_library(const Storage& storage, const std::optional<Config>& cluster,
   return told && checked_all && repeated;
 }
 
-bool repeat_erasures(const Config& cluster) try {
-  fmt::print(stderr, "{}", erase_viewings_again(cluster));
+bool repeat_erasures(const Config& cluster, WallTime backup_made) try {
+  fmt::print(stderr, "{}", erase_viewings_again(cluster, backup_made));
   return true;
 } catch (const std::exception& error) {
   fmt::print(stderr,
@@ -191,11 +191,12 @@ bool name_library(const Storage& storage, const std::optional<Config>& cluster) 
 
 }  // namespace
 
-bool take_restored_library(const Storage& storage, const std::optional<Config>& cluster) {
+bool take_restored_library(const Storage& storage, const std::optional<Config>& cluster,
+                           WallTime backup_made) {
   require_identity(storage);
   const Editions known = hear_cluster(cluster);
   const bool taken = take_library(storage, cluster, known, known.library);
-  return (!cluster || repeat_erasures(*cluster)) && taken;
+  return (!cluster || repeat_erasures(*cluster, backup_made)) && taken;
 }
 
 bool begin_library(const Storage& storage, const std::optional<Config>& cluster) {

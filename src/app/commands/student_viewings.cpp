@@ -2,11 +2,13 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <ctime>
 
 #include "adapters/auth/sign_in.h"
 #include "app/commands/erased_viewers.h"
 #include "app/commands/ledger_file.h"
+#include "app/commands/ledger_notes.h"
 #include "app/commands/studio_link.h"
 #include "roles/store/first_issuer.h"
 
@@ -120,10 +122,12 @@ Json find_viewings(const Config& config, const std::string& issuer, const Studen
 }
 
 void erase_viewings(const Config& config, const std::string& issuer, const StudentId& student,
-                    const std::filesystem::path& ledger) {
+                    const std::filesystem::path& ledger, const store::Erasures& written) {
   std::set<std::uint64_t> names = names_of(config, issuer, student);
   names.insert(auth::name_of_student(student));  // Marks in the figures are made with no issuer.
-  note_erased_viewers(ledger, names, std::time(nullptr));
+  ErasedViewers erased{.names = {}, .erasures = written};
+  for (const std::uint64_t name : names) erased.names[name] = std::time(nullptr);
+  note_erased_viewers(ledger, erased);
   // One at a time, as a studio reads all the figures for each.
   for (const std::uint64_t name : names) {
     viewings::Question question;
@@ -132,20 +136,33 @@ void erase_viewings(const Config& config, const std::string& issuer, const Stude
   }
 }
 
-std::string erase_viewings_again(const Config& config) {
+std::string erase_viewings_again(const Config& config, WallTime backup_made) {
   if (!StudioLink(config).has_studio()) return {};
-  const std::filesystem::path ledger = store::ledger_path(config);
-  const ErasedViewers erased = read_erased_viewers(ledger);
-  if (erased.empty()) {
-    return fmt::format(
-        "No erased student is noted in {}. If the ledger is elsewhere, run this there too.\n",
-        erased_viewers_path(ledger).string());
+  const std::filesystem::path path = store::ledger_path(config);
+  const ErasedViewers erased = read_erased_viewers(path);
+  if (!erased.names.empty()) {
+    viewings::Question question;
+    question.mutable_erased()->insert(erased.names.begin(), erased.names.end());
+    ask(config, question);
   }
-  viewings::Question question;
-  question.mutable_erased()->insert(erased.begin(), erased.end());
-  ask(config, question);
-  return fmt::format("Figures and summaries have nothing of the erased students in {}.\n",
-                     erased_viewers_path(ledger).string());
+  const store::Ledger ledger = store::open_ledger(path);
+  if (store::lacks_what_is_noted(config, ledger)) {
+    throw std::runtime_error(fmt::format(
+        "the ledger {} is missing or outdated. Run this where the latest is. If that is lost, "
+        "`convoy positions backup` says how to mend it",
+        path.string()));
+  }
+  store::Erasures lacking = erased.lacking_of(ledger);
+  std::erase_if(lacking, [&](const auto& erasure) { return erasure.second < backup_made; });
+  if (lacking.empty()) return "Figures and summaries have nothing of any erased student.\n";
+  const WallTime last =
+      std::ranges::max_element(lacking, {}, &store::Erasures::value_type::second)->second;
+  throw std::runtime_error(fmt::format(
+      "{} lacks {} of the ledger's erasures, the last of {}. It has none that 0.6.0 or earlier "
+      "made. Put its latest copy there, or erase those students again. If the library's backup is "
+      "later than that, give its time with --backup-time",
+      erased_viewers_path(path).string(), lacking.size(),
+      time_text(static_cast<std::int64_t>(last / 1000))));
 }
 
 }  // namespace convoy
