@@ -260,6 +260,14 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
                 self.cluster.run("lectures", "begin", "--config", settings)
             self.assertEqual(self.ingest("--config", settings), 100000)
 
+    def test_a_bare_mount_point_is_no_empty_list(self):
+        self.await_status(self.student, self.lecture(), 200)
+        bare = self.folder / "not-mounted"
+        bare.mkdir()
+        with mock.patch.dict(self.cluster.near, CONVOY_LIBRARY_FOLDER=str(bare), CONVOY_LIBRARY_BUCKET="", CONVOY_LIBRARY_BUCKET_KEY=""):
+            wait_until("a refusal", lambda: "may not be mounted" in self.cluster.run("lectures", check=False).stderr, seconds=30)
+            self.assertEqual(self.cluster.run("lectures", check=False).returncode, 2)
+
     def test_a_second_restore_of_an_older_backup_opens_nothing(self):
         lecture = self.lecture()
         older = self.back_up().rename(self.folder / "older")

@@ -231,7 +231,11 @@ std::optional<std::string> DiskLibrary::obstacle() const {
 std::optional<std::string> DiskLibrary::trouble() const {
   if (auto trouble = state_->trouble()) return trouble;
   if (auto outage = state_->failures.outage()) return outage;
-  if (auto complaint = catalogue()->complaint()) return complaint;
+  const auto latest = catalogue();
+  // A folder that was begun is listed even while it has no lecture.
+  if (!latest->listed && latest->editions->library != 0 && !storage().remote())
+    return storage().name() + " is empty, and may not be mounted";
+  if (auto complaint = latest->complaint()) return complaint;
   return state_->cache ? state_->cache->trouble() : std::nullopt;
 }
 

@@ -52,7 +52,8 @@ WallTime parse_backup_time(const std::string& text) {
 int list_lectures(const Storage& storage, const Options& options) {
   CatalogueScanner scanner(storage);
   const auto catalogue = scanner.scan();
-  if (catalogue->trouble) return 2;  // The scanner has said why.
+  if (catalogue->trouble) return 2;                                    // The scanner has said why.
+  if (!catalogue->listed && !storage.remote()) storage.require_own();  // It may not be mounted.
   if (scanner.reads() >= kSummarySlack) storage.summarise();
   const Query query(options.search);
   SearchForms forms;

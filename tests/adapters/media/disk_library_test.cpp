@@ -31,6 +31,19 @@ class DiskLibraryTest : public ScratchTest {
   DiskLibrary library{scratch / "media", SyntheticLibrary(), 5ms};
 };
 
+TEST_F(DiskLibraryTest, AFolderThatIsBareAtTheStartIsATroubleIfTheClusterHasALibrary) {
+  const LibraryId identity = Storage::new_identity();
+  fs::create_directory(scratch / "bare");
+  DiskLibrary started(scratch / "bare", SyntheticLibrary(), 5ms);
+  EXPECT_FALSE(started.trouble());
+  started.learn({.library = identity}, 1);
+  ASSERT_TRUE(eventually([&] { return started.learned() == 1; }));
+  EXPECT_TRUE(started.trouble().value_or("").ends_with("may not be mounted"));
+  EXPECT_FALSE(started.obstacle());
+  MediaFolder(scratch / "bare").write_identity(identity);
+  EXPECT_TRUE(eventually([&] { return !started.trouble(); }));
+}
+
 TEST_F(DiskLibraryTest, ServesSyntheticLecturesWithNoFolder) {
   EXPECT_EQ(library.open(7, 9)->next(), SyntheticLibrary().open(7, 9)->next());
   EXPECT_FALSE(library.find(kSyntheticLectures));
