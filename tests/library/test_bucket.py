@@ -288,6 +288,35 @@ class BucketTest(unittest.TestCase):
             cluster.run("lectures", "replace", 100000, file, via=flipping(checked))
             cluster.run("lectures", "export", 100000, self.folder / f"{checked}.mp4")
 
+    def test_a_description_whose_tag_is_no_digest_must_be_read_back(self):
+        def unproved(kept):
+            """The first two reads after the write give what was there before."""
+            before = []
+
+            def fault(request):
+                if request.line.startswith("PUT descriptions"):
+                    status = request.pass_on()[0] if kept else 200
+                    return status, b"", '"no digest"'
+                if request.line.startswith("GET descriptions"):
+                    since = request.server.seen[::-1]
+                    if "PUT descriptions/100000" not in since:
+                        before.append(request.pass_on())
+                    elif since.index("PUT descriptions/100000") <= 2:
+                        status, tag, body = before[-1]
+                        return status, body, tag
+                    elif not kept:
+                        return 403  # Or the command would go on asking for 30 s.
+
+            return self.meddler(fault)
+
+        cluster, file = self.cluster, self.recording("a", 1)
+        cluster.run("ingest", file)
+        result = cluster.run("lectures", "replace", 100000, file, via=unproved(kept=False), check=False)
+        self.assertIn("may or may not", result.stderr)
+        cluster.run("lectures", "export", 100000, self.folder / "first.mp4")
+        cluster.run("lectures", "replace", 100000, file, via=unproved(kept=True))
+        cluster.run("lectures", "export", 100000, self.folder / "second.mp4")
+
     def test_every_write_has_a_digest_and_a_refusal_is_explained(self):
         refusal = 400, b"<Error><Code>InvalidRequest</Code><Message>It is locked</Message></Error>"
         locked = self.meddler(lambda request: refusal if request.command == "PUT" and not request.headers["Content-MD5"] else None)

@@ -74,6 +74,8 @@ struct Client::Request {
   const char* result = nullptr;  // The element of XML without which status 200 is no success.
   bool just_written = false;     // A store that lacks the object is lagging.
   bool polled = false;
+  bool proved = false;  // A write that must show. Until then reads give `tag_before`, or no object.
+  std::optional<std::string> tag_before;
   bool outwaits_throttling = false;
   milliseconds longest_stall = body ? kWriteStall : kReadStall;
 };
@@ -155,10 +157,24 @@ Client::Response Client::send_write(Request request) const {
     const bool taken = response.status / 100 == 2;
     if (!taken && sent > 1) throw Undecided(not_kept(request.target).what());
     if (!taken || !request.body || request.body->has_tag(response.tag)) return response;
-    const std::optional<Object> kept = get_after_write(request.target);
+    const std::optional<Object> kept = read_back(request);
     if (!kept || kept->tag != response.tag || kept->bytes == request.body->bytes) return response;
     if (sent == kMostSendings) throw Undecided(not_kept(request.target).what());
     request.header = "If-Match: " + response.tag;
+  }
+}
+
+// A read that lags looks like a write that the store has dropped.
+std::optional<Object> Client::read_back(const Request& write) const {
+  const auto deadline = std::chrono::steady_clock::now() + patience_;
+  for (auto wait = kFirstBackOff;; wait *= 2) {
+    std::optional<Object> kept = get_after_write(write.target);
+    const bool as_before = kept ? kept->tag == write.tag_before && kept->bytes != write.body->bytes
+                                : !write.tag_before;
+    if (!write.proved || !as_before) return kept;
+    if (std::chrono::steady_clock::now() + wait > deadline)
+      throw Undecided(not_kept(write.target).what());
+    std::this_thread::sleep_for(wait);
   }
 }
 
@@ -358,7 +374,7 @@ std::optional<Object> Client::get_after_write(const std::string& key) const {
 }
 
 bool Client::put_if(const std::string& key, std::string_view bytes,
-                    const std::optional<std::string>& tag) const {
+                    const std::optional<std::string>& tag, bool prove) const {
   std::optional<std::string> doubt;  // Why an attempt may have been carried out, or be yet.
   // Some releases of Ceph know a tag only without the quotes that HTTP requires.
   for (const std::string& form :
@@ -369,7 +385,9 @@ bool Client::put_if(const std::string& key, std::string_view bytes,
           send_write({.method = "PUT",
                       .target = key,
                       .header = tag ? "If-Match: " + form : "If-None-Match: *",
-                      .body = Payload(bytes)});
+                      .body = Payload(bytes),
+                      .proved = prove,
+                      .tag_before = tag});
       if (response.status / 100 == 2) return true;
       if (response.repeated) doubt = response.problem();
       if (response.status != 412 && !response.no_such_key()) refusal = response.problem();

@@ -84,8 +84,9 @@ class Client {
   void upload(const std::string& key, const std::filesystem::path& file) const;
   // Only over an object with that tag, or with no tag only where there is none. False if another
   // object is there now, or none: if an answer was lost, the other may have followed this write.
-  bool put_if(const std::string& key, std::string_view bytes,
-              const std::optional<std::string>& tag) const;
+  // With `prove`, the store's word is not enough while reads give what was there before.
+  bool put_if(const std::string& key, std::string_view bytes, const std::optional<std::string>& tag,
+              bool prove = false) const;
   void remove(const std::string& key) const;
 
  private:
@@ -98,6 +99,7 @@ class Client {
   Response send_once(const Request& request) const;
   std::optional<Object> object_for(const Request& request) const;
   std::optional<Object> get_after_write(const std::string& key) const;
+  std::optional<Object> read_back(const Request& write) const;
   // False after the last page.
   bool list_page(Listing& listing, std::chrono::milliseconds longest_stall) const;
   // Whether the object, from that byte on, is the file.
