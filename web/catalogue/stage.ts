@@ -86,6 +86,7 @@ export class Stage {
     // The player would leave `?t=` to the lecture before, if that had the same.
     player.setAttribute("start", parameter("t") ?? "");
     player.setAttribute("captions", parameter("captions") ?? "");
+    player.setAttribute("link", addressOf({ lecture: id }));
     player.toggleAttribute("nolink", !this.offersLinks);
     player.addEventListener("ready", (event) =>
       this.showTitle((event as CustomEvent<Lecture>).detail),

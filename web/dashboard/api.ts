@@ -3,6 +3,11 @@
 export interface Counts {
   admitted: number;
   refused: number;
+  /** Those of the refusals that name what ran out. */
+  refused_slots?: number;
+  refused_processor?: number;
+  refused_link?: number;
+  refused_ceiling?: number;
   slow_starts: number;
   late_frames: number;
   interrupted: number;
@@ -93,8 +98,8 @@ export class NotElected extends Error {
 }
 
 export async function get<Answer>(path: string, token: string): Promise<Answer> {
-  // No token has other characters, and fetch would throw on some.
-  if (!/^[\w.-]+$/.test(token)) throw new Unauthorized();
+  // No token has other characters or is longer, and fetch would fail on some such.
+  if (!/^[\w.-]{1,8192}$/.test(token)) throw new Unauthorized();
   const response = await fetch(`v1/admin/${path}`, {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(3000),
@@ -107,9 +112,10 @@ export async function get<Answer>(path: string, token: string): Promise<Answer> 
   return (await response.json()) as Answer;
 }
 
-/** The token that a link's code stands for, unless it has been used or no answer comes. */
-export function exchange(code: string): Promise<string | undefined> {
-  return fetch("v1/sign-in", { method: "POST", body: code })
-    .then((response) => (response.ok ? response.text() : undefined))
-    .catch(() => undefined);
+/** The token that a link's code stands for, unless it has been used. Throws if nothing says which. */
+export async function exchange(code: string): Promise<string | undefined> {
+  const response = await fetch("v1/sign-in", { method: "POST", body: code });
+  if (response.ok) return response.text();
+  if (response.status >= 500) throw new Error(`HTTP status ${response.status}`);
+  return undefined;
 }

@@ -6,6 +6,7 @@ import { showHistory, showLectures, showNodes, showPromises, showZones } from ".
 import { indicators } from "./promises.js";
 
 const TOKEN_KEY = "convoy-admin-token";
+const LINK_KEY = "convoy-admin-link";
 const ASK = "convoy-token?";
 const REFRESH_MS = 900;
 
@@ -15,10 +16,13 @@ let shown: { status: Status; at: Date } | undefined;
 
 /** No address has a token, as the history would keep it. A link's code is exchanged for one, once. */
 async function openLink(): Promise<void> {
-  const code = new URLSearchParams(location.hash.slice(1)).get("link");
+  const given = new URLSearchParams(location.hash.slice(1)).get("link");
+  if (given !== null) sessionStorage.setItem(LINK_KEY, given);
   if (location.hash) history.replaceState(null, "", location.pathname);
+  const code = sessionStorage.getItem(LINK_KEY);
   if (code === null) return;
   const token = await exchange(code);
+  sessionStorage.removeItem(LINK_KEY);
   if (token) sessionStorage.setItem(TOKEN_KEY, token);
   else showTroubles("This link opens only once. Sign in with a token.");
 }
@@ -111,7 +115,7 @@ function showFailure(error: unknown): void {
 async function keepRefreshing(): Promise<never> {
   for (;;) {
     const pause = new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
-    await openLink();
+    await openLink().catch(showFailure);
     const token = sessionStorage.getItem(TOKEN_KEY);
     find("#sign-in").hidden = token !== null;
     if (token !== null) await refresh(token).catch(showFailure);

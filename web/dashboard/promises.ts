@@ -10,6 +10,12 @@ export interface Indicator {
 
 const WINDOW_SECONDS = 60;
 const SERVING = ["up", "full", "draining", "sick", "probation"];
+const SHORTAGES = [
+  ["refused_slots", "stream slots"],
+  ["refused_processor", "processor time"],
+  ["refused_link", "bandwidth"],
+  ["refused_ceiling", "edge.capacity"],
+] as const;
 
 function lastMinute(history: Moment[]): Moment[] {
   const now = history.at(-1)?.time ?? 0;
@@ -21,6 +27,19 @@ function gainsIn(history: Moment[]): (name: keyof Counts) => number {
   const last = history.at(-1);
   const [first] = lastMinute(history);
   return (name) => (last?.[name] ?? 0) - (first?.[name] ?? 0);
+}
+
+/** All refusals, and then their causes, which add up to that. */
+function refusals(gain: (name: keyof Counts) => number): { total: number; text: string } {
+  const named = SHORTAGES.filter(([name]) => gain(name) > 0);
+  const short = named.reduce((sum, [name]) => sum + gain(name), 0);
+  // One who is let go before their first frame counts only under the shortage.
+  const total = Math.max(gain("refused"), short);
+  const causes = named.map(([name, what]) => `${count(gain(name))} for want of ${what}`);
+  if (total > short) {
+    causes.push(`${count(total - short)} with no shortage, as when an edge drains or a node fails`);
+  }
+  return { total, text: `${count(total)} refused${total > 0 ? `: ${causes.join(", ")}` : ""}` };
 }
 
 /** Why counts of 0 would prove nothing, if that is so. */
@@ -75,6 +94,7 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
     totals?.held_up && `${share(totals.held_up, totals.receiving)} of viewers are losing it now`,
     `${said("late_frames")} frames left late`,
   ].filter(Boolean);
+  const refused = refusals(gain);
   const busiest = status?.lectures[0];
   return [
     judge("Order", breaks.length, breaks.join(", ") || "no viewer interrupted"),
@@ -83,8 +103,8 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
       ? judge("Start", 1, outage)
       : judge(
           "Start",
-          gain("slow_starts") + gain("refused"),
-          `${said("admitted")} admitted, ${said("slow_starts")} slowly; ${said("refused")} refused`,
+          gain("slow_starts") + refused.total,
+          `${said("admitted")} admitted, ${said("slow_starts")} slowly; ${refused.text}`,
         ),
     status?.saving === false
       ? judge("Resume", 1, "places are not being saved")

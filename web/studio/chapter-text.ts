@@ -3,6 +3,7 @@
 import { FRAMES_PER_SECOND } from "../player/core/protocol.js";
 import { formatTime, parseTime } from "../player/ui/time.js";
 import { type Chapter, Refusal } from "./client.js";
+import { readTitle } from "./title-text.js";
 
 /** Unlike a rounded time, it reads back as the same frame. */
 export function exactTime(frame: number): string {
@@ -22,7 +23,7 @@ export function writeChapters(chapters: Chapter[]): string {
 export function readChapters(text: string): Chapter[] {
   const chapters = [...text.matchAll(/^\s*(\S+)(.*)$/gm)].map(([, time, title]) => ({
     frame: readTime(time!),
-    title: title!.trim(),
+    title: readTitle(title!),
   }));
   const frames = chapters.map(({ frame }) => frame).sort((one, other) => one - other);
   const twin = frames.find((frame, at) => frame === frames[at + 1]);

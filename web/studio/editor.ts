@@ -15,6 +15,7 @@ import {
   WORDS,
 } from "./page.js";
 import { Preview } from "./preview.js";
+import { readTitle } from "./title-text.js";
 
 const field = (name: string): HTMLInputElement => part(`#editor [name=${name}]`);
 
@@ -98,7 +99,7 @@ export class Editor {
   constructor(private readonly page: Page) {
     this.figures = new Figures(page);
     this.preview = new Preview(page.client);
-    onSubmit("#about", () => this.save("title", field("title").value));
+    onSubmit("#about", () => this.save("title", readTitle(field("title").value)));
     onSubmit("#release", () => this.saveRelease());
     onSubmit("#trim", () =>
       this.trim({ first: readTime(field("first").value), end: readTime(field("end").value) }),

@@ -5,19 +5,30 @@ import { Refusal } from "./client.js";
 import { explain, part, setText, WORDS } from "./page.js";
 
 const SAY_MS = 8000;
+const QUOTED_LETTERS = 20;
 
 let fading = 0;
 
 export function wordsFor(error: unknown): string {
   if (!(error instanceof Refusal)) return WORDS.findings.unavailable;
+  if (error.code === "long_title") {
+    const letters = [...error.detail];
+    return WORDS.longTitle(letters.slice(0, QUOTED_LETTERS).join(""), letters.length);
+  }
+  const line = lineNotInUtf8(error);
+  if (line) return `${explain(error)} ${WORDS.notUtf8(line)}`;
   const quotes = ["bad_time", "twin_chapters", "bad_language"].includes(error.code);
   const tellsMore = quotes || (LANGUAGE === "en" && englishReason(error));
   return tellsMore ? `${explain(error)} (${error.detail})` : explain(error);
 }
 
+function lineNotInUtf8({ code, detail }: Refusal): string | undefined {
+  return code === "bad_captions" ? /line (\d+) is not UTF-8/.exec(detail)?.[1] : undefined;
+}
+
 function englishReason(error: unknown): string {
   const hasOne = error instanceof Refusal && ["invalid", "bad_captions"].includes(error.code);
-  return hasOne ? error.detail : "";
+  return hasOne && !lineNotInUtf8(error) ? error.detail : "";
 }
 
 export function clearNotice(): void {

@@ -63,8 +63,8 @@ function node(role: string, state = "up"): ClusterNode {
   return { name: `${role}-1`, role, state, address: "", obstacle: "", used: 0, capacity: 0 };
 }
 
-function verdicts(history: Moment[], changes: Partial<Status> = {}): (string | undefined)[] {
-  const status: Status = {
+function statusAfter(history: Moment[], changes: Partial<Status> = {}): Status {
+  return {
     ...{ director: "", troubles: [], unheard_edges: [], history_from: 0, lectures: [] },
     saving: true,
     zones: [],
@@ -72,7 +72,10 @@ function verdicts(history: Moment[], changes: Partial<Status> = {}): (string | u
     nodes: [node("edge"), node("stream")],
     ...changes,
   };
-  return indicators(history, status)
+}
+
+function verdicts(history: Moment[], changes: Partial<Status> = {}): (string | undefined)[] {
+  return indicators(history, statusAfter(history, changes))
     .slice(0, 4)
     .map(({ verdict }) => verdict);
 }
@@ -82,6 +85,22 @@ test("a refusal marks the start promise for one minute", () => {
   assert.deepEqual(verdicts(history), ["fine", "fine", "check", "fine"]);
   history.push(moment(65, 3));
   assert.deepEqual(verdicts(history), ["fine", "fine", "fine", "fine"]);
+});
+
+test("refusals have one count, and causes that add up to it", () => {
+  const start = (last: Moment): string | undefined => {
+    const history = [moment(0, 0), moment(40, 0), last];
+    return indicators(history, statusAfter(history))[2]?.evidence.split("; ")[1];
+  };
+  assert.equal(start(moment(90, 0)), "0 refused");
+  assert.equal(
+    start({ ...moment(90, 13), refused_ceiling: 4 }),
+    "13 refused: 4 for want of edge.capacity, 9 with no shortage, as when an edge drains or a node fails",
+  );
+  assert.equal(
+    start({ ...moment(90, 1), refused_slots: 2, refused_link: 1 }),
+    "3 refused: 2 for want of stream slots, 1 for want of bandwidth",
+  );
 });
 
 test("the rate is not fine while many viewers lose it, though no frame left late", () => {

@@ -343,7 +343,8 @@ export class Controls implements Commands {
   private async copyLink(): Promise<void> {
     const { position = 0, lecture } = this.owner.session ?? {};
     const several = document.querySelectorAll("convoy-player").length > 1;
-    const link = linkToFrame(location.href, position, several ? lecture?.id : undefined);
+    const page = new URL(this.root.host.getAttribute("link") ?? location.href, location.href).href;
+    const link = linkToFrame(page, position, several ? lecture?.id : undefined);
     if (await copyText(link)) this.notice.show(WORDS.copied, { until: "read" });
     else this.notice.show(link);
   }

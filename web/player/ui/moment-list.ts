@@ -13,6 +13,8 @@ export interface Moment {
 
 /** Chapters or captions in order, each a button that goes there. It follows the position. */
 export class MomentList {
+  private all: Moment[] = [];
+  /** Those that match. */
   private moments: Moment[] = [];
   private matches = new Matches("");
   private buttons: HTMLButtonElement[] = [];
@@ -32,6 +34,7 @@ export class MomentList {
   }
 
   show(moments: Moment[], matches = new Matches("")): void {
+    this.all = moments;
     this.moments = matches.among(moments);
     this.matches = matches;
     this.buttons = [];
@@ -43,8 +46,9 @@ export class MomentList {
   /** Call at each refresh of the display, while it is in sight. */
   follow(position: number): void {
     this.grow();
-    const next = this.moments.findIndex(({ frame }) => frame > position);
-    const current = this.buttons[(next < 0 ? this.moments.length : next) - 1];
+    const next = this.all.findIndex(({ frame }) => frame > position);
+    const moment = this.all[(next < 0 ? this.all.length : next) - 1];
+    const current = moment && this.buttons[this.moments.indexOf(moment)];
     const { list } = this;
     if (current !== this.current) {
       this.current?.removeAttribute("aria-current");

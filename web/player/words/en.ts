@@ -16,7 +16,7 @@ export const en = {
   noPosition: "Can’t look up where you left off. Trying again…",
   notFound: "This lecture isn’t available.",
   replaced: "This lecture has a new recording.",
-  forbidden: "You don’t have access to this lecture.",
+  forbidden: "This lecture has been removed, or you don’t have access to it.",
   unreleased: "This lecture has not been released yet.",
   notYet: (date: string) => `This lecture opens on ${date}.`,
   expired: "Your sign-in has expired. Open the lecture again from your course page.",

@@ -26,7 +26,7 @@ export const es: Words = {
   noPosition: "No se puede consultar dónde lo dejaste. Reintentando…",
   notFound: "Esta clase no está disponible.",
   replaced: "Esta clase tiene una grabación nueva.",
-  forbidden: "No tienes acceso a esta clase.",
+  forbidden: "Esta clase se ha eliminado, o no tienes acceso a ella.",
   unreleased: "Esta clase aún no se ha publicado.",
   notYet: (date) => `Esta clase se abre el ${date}.`,
   expired: "Tu sesión ha caducado. Vuelve a abrir la clase desde la página del curso.",

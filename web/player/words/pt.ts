@@ -26,7 +26,7 @@ export const pt: Words = {
   noPosition: "Não foi possível ver onde você parou. Tentando de novo…",
   notFound: "Esta aula não está disponível.",
   replaced: "Esta aula tem uma nova gravação.",
-  forbidden: "Você não tem acesso a esta aula.",
+  forbidden: "Esta aula foi removida, ou você não tem acesso a ela.",
   unreleased: "Esta aula ainda não foi publicada.",
   notYet: (date) => `Esta aula abre em ${date}.`,
   expired: "Sua sessão expirou. Abra a aula de novo pela página do curso.",

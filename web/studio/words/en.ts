@@ -67,6 +67,8 @@ export const en = {
   shared:
     "Other courses show this lecture too. Every change but its release applies to them as well.",
   title: "Title",
+  longTitle: (start: string, letters: number) =>
+    `“${start}…” is too long: only its first ${letters} letters fit.`,
   save: "Save",
   release: "Release in this course",
   opensAt: "Opens at this time, by your clock:",
@@ -109,6 +111,8 @@ export const en = {
     "A file such as .vtt or .srt, timed for the whole recording. It replaces any in its language.",
   captionFile: "Caption file",
   language: "Language, such as en or pt-BR",
+  notUtf8: (line: string) =>
+    `Line ${line} is not in UTF-8. Save the file with the encoding UTF-8, and add it again.`,
   addCaptions: "Add captions",
   deleteCaptions: (language: string) =>
     `Delete the captions in ${language}? This cannot be undone.`,

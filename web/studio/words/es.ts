@@ -72,6 +72,8 @@ export const es: Words = {
   shared:
     "Otros cursos también muestran esta clase. Todo cambio, salvo la publicación, les afecta también.",
   title: "Título",
+  longTitle: (start, letters) =>
+    `«${start}…» es demasiado largo: solo caben sus primeras ${letters} letras.`,
   save: "Guardar",
   release: "Publicación en este curso",
   opensAt: "Se abre en este momento, según tu reloj:",
@@ -115,6 +117,8 @@ export const es: Words = {
     "Un archivo como .vtt o .srt, con los tiempos de la grabación completa. Sustituye al de su idioma.",
   captionFile: "Archivo de subtítulos",
   language: "Idioma, como es o pt-BR",
+  notUtf8: (line) =>
+    `La línea ${line} no está en UTF-8. Guarda el archivo con la codificación UTF-8 y añádelo de nuevo.`,
   addCaptions: "Añadir subtítulos",
   deleteCaptions: (language: string) =>
     `¿Eliminar los subtítulos en ${language}? No se puede deshacer.`,

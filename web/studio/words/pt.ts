@@ -72,6 +72,8 @@ export const pt: Words = {
   shared:
     "Outros cursos também mostram esta aula. Toda mudança, exceto a publicação, vale para eles também.",
   title: "Título",
+  longTitle: (start, letters) =>
+    `“${start}…” é longo demais: só cabem as primeiras ${letters} letras.`,
   save: "Salvar",
   release: "Publicação neste curso",
   opensAt: "Abre neste momento, pelo seu relógio:",
@@ -115,6 +117,8 @@ export const pt: Words = {
     "Um arquivo como .vtt ou .srt, com os tempos da gravação completa. Ele substitui o do mesmo idioma.",
   captionFile: "Arquivo de legendas",
   language: "Idioma, como pt-BR ou en",
+  notUtf8: (line) =>
+    `A linha ${line} não está em UTF-8. Salve o arquivo com a codificação UTF-8 e adicione-o de novo.`,
   addCaptions: "Adicionar legendas",
   deleteCaptions: (language: string) =>
     `Excluir as legendas em ${language}? Não é possível desfazer.`,

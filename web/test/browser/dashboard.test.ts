@@ -67,13 +67,38 @@ test("a student's token opens nothing", async () => {
   assert(await page.locator("main").isHidden());
 });
 
-test("a token with odd characters leaves the form in place", async () => {
+for (const [what, token] of Object.entries({
+  "odd characters": "“eyJ…”",
+  "20,000 characters": "a".repeat(20_000),
+})) {
+  test(`a token with ${what} leaves the form in place`, async () => {
+    const page = await browser.newPage();
+    await page.goto(dashboard);
+    await page.getByLabel("Admin token").fill(token);
+    await page.getByRole("button", { name: "Sign in" }).click();
+    await page.getByText("That token is wrong or has expired.").waitFor();
+    await page.getByLabel("Admin token").waitFor();
+  });
+}
+
+test("a link outlasts a failing network, and a reload meanwhile", async () => {
   const page = await browser.newPage();
-  await page.goto(dashboard);
-  await page.getByLabel("Admin token").fill("“eyJ…”");
-  await page.getByRole("button", { name: "Sign in" }).click();
-  await page.getByText("That token is wrong or has expired.").waitFor();
-  await page.getByLabel("Admin token").waitFor();
+  const authorization = `Bearer ${await cluster.convoy("token", "--admin", "grace")}`;
+  const made = await fetch(`${dashboard}v1/admin/link`, {
+    method: "POST",
+    headers: { authorization },
+    body: await cluster.convoy("token", "--monitor", "viewer"),
+  });
+  let failing = true;
+  await page.route("**/v1/sign-in", (route) => (failing ? route.abort() : route.continue()));
+  await page.goto(`${dashboard}#link=${await made.text()}`);
+  await page.getByText("This director does not answer. Trying again.").waitFor();
+  assert.equal(page.url(), dashboard);
+  await page.reload();
+  await page.getByText("This director does not answer. Trying again.").waitFor();
+  failing = false;
+  await page.locator("main").waitFor();
+  await page.close();
 });
 
 test("a click on a lecture outlasts a refresh", async () => {

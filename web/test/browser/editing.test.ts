@@ -427,3 +427,22 @@ test("trouble outlasts a later success, is in the page's language, and can be di
   await press(page, "Entendido");
   assert.equal(await page.textContent("#message"), "");
 });
+
+test("a long title and a caption file's encoding are explained in the page's language", async (t) => {
+  const page = await manage(t, await courseWith("Tema"), undefined, "es");
+  await edit(page, "Tema");
+  await page.locator("[name=title]").fill("я".repeat(204));
+  await page.locator("#about button").click();
+  await page.locator("#message").getByText("solo caben sus primeras 150 letras").waitFor();
+  await page.locator("[name=title]").fill("я".repeat(150));
+  await page.locator("#about button").click();
+  await page.locator("#message").getByText("Guardado.").waitFor();
+  await page.locator("[name=captions]").setInputFiles({
+    name: "es.srt",
+    mimeType: "text/plain",
+    buffer: Buffer.from("1\n00:00:00,000 --> 00:00:01,000\nLección\n", "latin1"),
+  });
+  await page.locator("[name=language]").fill("es");
+  await page.locator("#captions button.main").click();
+  await page.locator("#message").getByText("La línea 3 no está en UTF-8").waitFor();
+});

@@ -194,7 +194,7 @@ test("a frame with no cookies is signed in as the student who was launched last"
 
 test("a launch opens its own course alone, whatever the link names", async () => {
   const [viewer, frame] = await launch("bob", { course: "17", lecture: history });
-  await frame.getByText("You don’t have access to this lecture.").waitFor();
+  await frame.getByText("or you don’t have access to it.").waitFor();
   await frame.getByRole("link", { name: "All lectures" }).dispatchEvent("click");
   await frame.getByRole("heading", { name: "A course" }).waitFor();
   await frame.locator("#lectures").getByText("Algebra").waitFor();

@@ -315,6 +315,57 @@ test("a phone on its side shows lines of the transcript", async (t) => {
   );
 });
 
+test("in any language, a phone on its side shows the panel's close button and the bar", async (t) => {
+  const viewer = await open(t, `lecture=${algebra}`);
+  const { page } = viewer;
+  for (const language of ["es", "pt", "en"]) {
+    await follow(viewer, `lecture=${algebra}&lang=${language}`);
+    await page.locator("#frame").press("t");
+    await page.locator("#chapters-tab").waitFor();
+    for (const size of [
+      { width: 844, height: 390 },
+      { width: 568, height: 320 },
+    ]) {
+      await page.setViewportSize(size);
+      await viewer.until(
+        (width) => innerWidth === width && player.offsetWidth <= width,
+        size.width,
+      );
+      const outside = await page.evaluate(() =>
+        ["transcript-tab", "chapters-tab", "close", "play", "fullscreen"].filter((id) => {
+          const { left, right } = player.shadowRoot!.getElementById(id)!.getBoundingClientRect();
+          const frame = player.getBoundingClientRect();
+          return left < frame.left || right > frame.right;
+        }),
+      );
+      assert.deepEqual(outside, [], `${language} at ${size.width}`);
+    }
+  }
+});
+
+test("a link that is copied during a search leads to the moment alone", async (t) => {
+  const { page } = await open(t, `lecture=${algebra}&t=30&q=second`);
+  await page.evaluate(
+    "void (navigator.clipboard.writeText = async (text) => (window.copied = text))",
+  );
+  await page.locator("#link").dispatchEvent("click");
+  await until(page, "window.copied");
+  assert.equal(await page.evaluate("copied"), `${cluster.origin}/?lecture=${algebra}&t=30`);
+});
+
+test("with the sound alone remembered, a page says so before the first play", async (t) => {
+  const viewer = await open(t, `lecture=${algebra}`);
+  const { page } = viewer;
+  await page.evaluate(`player.controls.prefer({ quality: "sound" })`);
+  await follow(viewer, `lecture=${algebra}`);
+  await page.locator("#unseen").getByText(en.soundOnly).waitFor();
+  await page.locator("#unseen").getByText("Algebra").waitFor();
+  const [start, words] = await Promise.all(
+    ["#start", "#unseen"].map((each) => page.locator(each).boundingBox()),
+  );
+  assert(start!.y + start!.height <= words!.y);
+});
+
 test("a search says where a lecture's further matches are", async (t) => {
   const { page } = await open(t, "q=second");
   await page.getByText("transcript may have more").waitFor();

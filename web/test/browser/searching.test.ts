@@ -62,3 +62,35 @@ test("the transcript's box finds what the course's search finds", async (t) => {
     await page.locator("#moments a", { hasText: moment }).nth(1).waitFor();
   }
 });
+
+test("a filtered transcript marks the current line, or none", async (t) => {
+  const page = await open(t, `?lecture=${lecture}`);
+  await page.locator("#contents").click();
+  await page.locator("#transcript").getByText("und so").waitFor();
+  await page.locator("#find").fill("und");
+  const marked = page.locator("#transcript [aria-current]");
+  const seek = (time: number): Promise<number> =>
+    page.evaluate((to) => (document.querySelector("convoy-player")!.currentTime = to), time);
+  await seek(1.5);
+  await marked.getByText("und so").waitFor();
+  await seek(2.5);
+  await marked.waitFor({ state: "detached" });
+});
+
+test("a result whose lecture was just removed says that it may be gone", async (t) => {
+  const gone = String(await cluster.ingest("Withdrawn", 5, "-an"));
+  await cluster.convoy("lectures", "edit", gone, "--course", COURSE);
+  await cluster.awaitLecture(gone, "--course", COURSE);
+  const page = await open(t, "?q=Withdrawn");
+  const result = page.locator("#lectures a", { hasText: "Withdrawn" });
+  await result.waitFor();
+  // The page must not hear of the removal.
+  await page.route(/\/v1\/(lectures|moments)\?/, () => undefined);
+  await cluster.convoy("lectures", "remove", gone);
+  const token = await cluster.convoy("token", "ana", "--course", COURSE);
+  const headers = { Authorization: `Bearer ${token}` };
+  while ((await fetch(`${cluster.origin}/v1/lectures/${gone}`, { headers })).status !== 403)
+    await sleep(50);
+  await result.click();
+  await page.getByText("This lecture has been removed, or").waitFor();
+});
