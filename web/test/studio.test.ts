@@ -45,10 +45,15 @@ test("a proxy that leaves a request unanswered is asked once more", async (t) =>
   assert.equal(await client.ask("GET", "studio/course"), "answer");
 });
 
-test("where a studio gives no versions of captions, a change names the revision that was seen", async (t) => {
+test("after a colleague's change to a track, a change of it names the revision that was seen", async (t) => {
   const client = new Client([], "token", "C", "", new AbortController().signal);
-  const ask = t.mock.method(client, "ask", () => Promise.resolve('{"id": 1, "revision": "8"}'));
-  await client.changeCaptions({ id: 1, revision: "7" } as Lecture, "en");
+  const lecture = (revision: string): Partial<Lecture> => ({
+    id: 1,
+    revision,
+    caption_versions: { en: `version ${revision}` },
+  });
+  const ask = t.mock.method(client, "ask", () => Promise.resolve(JSON.stringify(lecture("8"))));
+  await client.changeCaptions(lecture("7") as Lecture, "en");
   const [method, , fields] = ask.mock.calls.at(-1)!.arguments;
   assert.deepEqual([method, fields?.revision], ["DELETE", "7"]);
 });
