@@ -328,7 +328,10 @@ test("in any language, a phone on its side shows the panel's close button and th
     ]) {
       await page.setViewportSize(size);
       await viewer.until(
-        (width) => innerWidth === width && player.offsetWidth <= width,
+        (width) =>
+          innerWidth === width &&
+          player.offsetWidth <= width &&
+          player.hasAttribute("data-panel-below") === player.offsetWidth < 640,
         size.width,
       );
       const outside = await page.evaluate(() =>
