@@ -63,8 +63,11 @@ void PositionWriter::write(Time now) {
 void PositionWriter::finish(std::uint64_t write_number, Time now,
                             const PositionStore::Result& result) {
   if (write_number != writes_) return;
-  // A victim does not wait for that: the next save brings it.
-  if (!in_haste_ && saves_.renews_rank(now, result)) return write(now);
+  // A victim does not wait for that, and after a slow write a second could outlast the player's
+  // patience with this edge. The next save brings it.
+  const WallTime slow_from = in_hand_.came + (promise::kLongestSave - promise::kCoveredDelay) / 1us;
+  const bool has_time = !in_haste_ && store_.clock(now, saves_.key()) < slow_from;
+  if (has_time && saves_.renews_rank(now, result)) return write(now);
   static const PositionRecord nothing;
   const wire::EdgeMessage answer =
       result.quorum ? saves_.answer(now, in_hand_, result.record ? *result.record : nothing)

@@ -968,6 +968,21 @@ TEST_F(Saving, ADiskFromBeforeALossNeverBeatsASaveMadeSince) {
   EXPECT_EQ(continues_at(), 200U);
 }
 
+TEST_F(Saving, ASlowSaveIsAnsweredAndLeavesTheNewRankToTheNext) {
+  Client& tab = watch_and_save(100);
+  const auto rank = [&] { return store.records.at(kAna).value().first()->rank; };
+  const std::uint64_t before = rank();
+  store.intact_since = world.now();
+  store.latency = 900ms;
+  save(tab, 200);
+  world.run_for(2s);
+  EXPECT_EQ(tab.told<wire::Saved>().back().position, 200U);
+  EXPECT_EQ(rank(), before);
+  store.latency = 5ms;
+  save(tab, 300);
+  EXPECT_GT(rank(), before);
+}
+
 TEST_F(Saving, NoEpochThatAPlayerMakesUpLocksTheStudentOut) {
   for (const std::uint64_t epoch : {wire::kLargestInteger / 2, wire::kLargestInteger - 1}) {
     save(watch(0), 5, epoch);

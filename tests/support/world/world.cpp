@@ -190,6 +190,7 @@ void World::accept(Host& host, LinkId link, const Packet& packet) {
   if (handler == nullptr || packet.refused || (viewer && packet.bytes->size() == 0)) {
     return push(link, {Packet::Kind::kClose});
   }
+  pipes_.at(link ^ 1).unheard = false;
   host.links_.emplace(link, handler);
   push(link, {Packet::Kind::kAccept});
   if (!viewer) return handler->on_open(host.now(), link);
