@@ -128,7 +128,7 @@ const Catch kCatches[] = {
     {"PlacesAnswerEarly", Bug::kNone, 3, Workload::kPlacesWithEarlyAnswers},
     {"PlacesWriteOnlyToOldShard", Bug::kWriteOnlyToOldShard, 7, Workload::kPlaces},
     {"PlacesCopyTwoOfFive", Bug::kCopyTwoOfFive, 402, Workload::kPlaces},
-    {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 6455, Workload::kPlaces},
+    {"PlacesTrustNewcomers", Bug::kTrustNewcomers, 6458, Workload::kPlaces},
     {"BelieveClockJumps", Bug::kBelieveClockJumps, 7, Workload::kPlacesUnderClockSteps},
     {"AwaitHungDisks", Bug::kAwaitHungDisks, 3, Workload::kRecordsUnderRareFaults},
     {"TrustCutLogs", Bug::kTrustCutLogs, 21, Workload::kRecordsUnderRareFaults},
