@@ -28,6 +28,9 @@ A listed change that is not named here is as strict, or went with its mechanism.
 | `LastCalls.ATokenThatNeverExpires…` | It guarded an overflow. A token lasts 400 days at most, which is checked before that sum |
 | The restores that pass `--trust-clocks` or `--without-ledger` | Their results are unchanged, and other tests require the question |
 | `rewinds_with_slow_replicas` | The shortage has the length that the test names. Its limits are unchanged |
+| The storm's planted bugs | Their recorded seeds are only where each search begins. The symptoms are unchanged |
+| `KnownBug.WithNoDirectorAPass…`, `KnownBug.AnEdgeWhoseLinkCollapses…` | They became ordinary tests. A copy may get frames for a moment, as with a director |
+| The simulator charges no link for data on a refused connection | TCP sends none. It made `GoingBack` pass with unchanged limits, so [its reason](bugs/choked-link-gets-no-verdict.md) was read too, and holds |
 
 ## The manual
 
