@@ -30,7 +30,7 @@ A listed change that is not named here is as strict, or went with its mechanism.
 | `rewinds_with_slow_replicas` | The shortage has the length that the test names. Its limits are unchanged |
 | The storm's planted bugs | Their recorded seeds are only where each search begins. The symptoms are unchanged |
 | `KnownBug.WithNoDirectorAPass…`, `KnownBug.AnEdgeWhoseLinkCollapses…` | They became ordinary tests. A copy may get frames for a moment, as with a director |
-| The simulator charges no link for data on a refused connection | TCP sends none. It made `GoingBack` pass with unchanged limits, so [its reason](bugs/choked-link-gets-no-verdict.md) was read too, and holds |
+| The simulator charges no link for data on a refused connection | TCP sends none. It made `GoingBack` pass with unchanged limits, so [its reason](bugs/choked-link-gets-no-verdict.md) was read too, and holds. At first a link whose dial was accepted late stayed free, which is mended |
 
 ## The manual
 
