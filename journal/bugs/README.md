@@ -12,15 +12,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [A nearly full edge steers less, and the streams pass the bound](busy-edge-breaks-fraction.md) | fixed for a full link, and open for a full core |
 | [Links and processors that hold less than they seemed to](capacity-that-vanishes.md) | open |
 | [nginx did not pass over a studio that answered 503 to a POST](changes-never-pass-failing-studio.md) | partly fixed |
-| [With eight viewings of one lecture, a place is gone that the storm's checker expects](crowded-storm-drops-a-place.md) | open |
+| [An edge whose link has collapsed gives no verdict while its viewers wait for their saves](choked-link-gets-no-verdict.md) | fixed in simulation. No real link was tried |
+| [With eight viewings of one lecture, a place is gone that the storm's checker expects](crowded-storm-drops-a-place.md) | partly fixed |
 | [Draining an edge under a class on slides breaks the rate for good](drain-stacks-key-frames.md) | fixed, but for the window that holds the move |
 | [A tab that is opened from another site's frame is not signed in](frames-new-tab-is-signed-out.md) | open |
-| [A lone edge's halved link stays full, and a few who are shed never hear it](halved-link-strands-viewers.md) | fixed in simulation, and kept in the few real runs that were made. See [the fix](#the-fix). Those who stay [still lose the rate](K17.md) at first |
+| [A lone edge's halved link stays full, and a few who are shed never hear it](halved-link-strands-viewers.md) | fixed in simulation, and kept in the few real runs that were made. See [the fix](halved-link-strands-viewers.md#the-fix). Those who stay [still lose the rate](K17.md) at first |
 | [Standbys move more often than a first test allowed](heirs-change-often.md) | open |
 | [The last seek of a held arrow key waits behind the lead-ins of the others](held-key-piles-lead-ins.md) | open |
 | [HLS never began once the page's own edge had died](hls-fails-with-home-edge.md) | partly fixed |
 | [A hung disk could stall a stream server's sending thread](hung-disk-may-stall-sending.md) | open, and never seen |
-| [Viewers went back in zone faults on full processors](K11-zone-fault-on-full-cores-sends-back.md) | open |
 | [An edge that was cut off from the store left its viewers unsaved, if there was no director or no room](K12.md) | fixed, wherever a stream server reaches the store |
 | [K16: a link whose rate nobody stated fills, and playing viewers lose the rate](K16.md) | open |
 | [K17: a link or a core that halves costs everyone on it the rate](K17.md) | open |
@@ -37,7 +37,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [K30: tests that were loosened after a failing run](K30.md) | fixed, but for the stall that the ten-slot seeds still find |
 | [`renditions.test.ts` let a slow link pass for a dead edge for 3 s](K30-renditions.md) | no bug |
 | [K31: promise 5's bounds rose to pay for the rate budget](K31.md) | no bug |
-| [One pass takes a stream from the reserve on each edge](K31-one-pass-takes-reserve-on-each-edge.md) | fixed while a director is in reach. Open without one |
 | [A flood of requests keeps newcomers waiting](K33-flood-of-requests.md) | open |
 | [Edges whose processors are full stay collapsed](K39-cluster-stays-collapsed.md) | open, and much milder in simulation. The run that showed it was not repeated |
 | [1,000 nodes that start at once on four cores form no cluster](K41-thousand-nodes-start-at-once.md) | open |
@@ -56,6 +55,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [Lossy links to distant stream servers refuse starts of real video](lossy-links-refuse-starts.md) | open |
 | [An audience in three renditions passes the tightest bound on streams](mixed-renditions-pass-the-bound.md) | open |
 | [`<i>` in an MP4 subtitle track is shown as text](mp4-track-tags-shown.md) | no bug |
+| [After a loss of data under slow clocks, an earlier press of Play goes first](old-rank-beats-slow-clocks.md) | open. Release 0.6.0 kept the order |
 | [With one of three replicas dead, an interrupted `replace` and an orderly restart stopped the shard](open-vote-stops-orderly-restart.md) | fixed, if both replicas had voted |
 | [An overload outlasted its cause](overload-outlasts-its-cause.md) | partly fixed |
 | [An edge's own stalls marked its viewers' paths as rough](own-stalls-mark-paths-rough.md) | partly fixed |
@@ -63,6 +63,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [In a tab that was open at an erasure, a later sitting was dropped if it ended during a stall of the store](pause-after-erasure-is-dropped.md) | fixed, for players that send `stamp` |
 | [Two differences between the players, and what nobody had tried in a browser](players-differ.md) | no bug |
 | [After a proxy's restart, viewers wait for their handshakes](proxy-restart-waits-for-handshakes.md) | open |
+| [A place that was pushed out can return, and push out a later one](pushed-out-place-returns.md) | open |
+| [A restore that asked about clocks left used links open](question-leaves-links-open.md) | fixed, and in no release |
+| [A restore can reuse the id of a lecture that no node had seen](restore-reuses-id-that-no-node-saw.md) | open |
 | [After an outage of the store, a paused tab's retry brought back a replaced place](retried-pause-revives-place.md) | fixed, but for a retry that comes after 16 later places were left |
 | [A rush is refused slots that merges have just freed](rush-refused-just-freed-slots.md) | open |
 | [A newcomer is refused for slots long after the faults](seed-1202537.md) | not reproduced |
@@ -76,6 +79,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [Edges that share a machine each shook hands on eight threads](shared-machine-greets-with-too-many-threads.md) | partly fixed |
 | [A node that kept stalling or crashing kept its load, and nothing named it](sick-nodes-keep-their-load.md) | partly fixed |
 | [An edge on slow cores refuses stored video that a faster one carries](slow-cores-refuse-stored-video.md) | open |
+| [Ten small faults of the pages](small-faults-of-the-pages.md) | partly fixed. The dashboard still names its busiest lectures by number |
 | [Edges give new streams to a server that keeps stalling](stalling-server-is-used-again.md) | fixed, but for lectures from a bucket |
 | [Play soon after a paused seek or a scrub waits behind the sharp picture](still-delays-play.md) | open |
 | [Hosts that take much of a machine's time break the rate, and delay saves](stolen-time-breaks-promises.md) | open |
@@ -84,6 +88,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [A launch's token stayed in the browser's history](token-stays-in-history.md) | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too |
 | [Two rate violations among 5,000 viewers of real video](two-unexplained-violations-of-real-video.md) | open, and not traced |
 | [A waiting crowd on a slow link delays a failure's victims](waiting-crowd-delays-victims.md) | open |
+| [A replica that wakes from a freeze can bring back replaced places](woken-replica-revives-places.md) | open |
 | [A young audience in zones passes the bound on streams](young-audience-in-zones-passes-bound.md) | open |
 
 ## Limits of the design
@@ -91,6 +96,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | Bug | State |
 |---|---|
 | [Two old disks of five answer without an acknowledged save](K1-two-old-disks-lose-a-save.md) | a limit |
+| [Viewers went back in zone faults on full processors](K11-zone-fault-on-full-cores-sends-back.md) | a limit |
 | [With no quorum, players of 0.5.0 and earlier go back although nothing has failed](K12-old-players-go-back.md) | a limit of players up to 0.5.0 |
 | [A killed edge loses its notes on viewings](K21-killed-edge-loses-figures.md) | a limit |
 | [A browser that restores its tabs stays signed in](K27-restored-tabs-stay-signed-in.md) | a limit |
@@ -100,6 +106,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [An unused link waits at an edge that is cut off](K50-unused-link-waits-in-a-cut.md) | a limit. Otherwise open, by design |
 | [The upgrade from 0.4.0 stops saving](K68-upgrade-stops-saving.md) | a limit |
 | [A player that sped up from its buffer without a yes stood still for good](old-player-speed-stalls.md) | a limit of the player of 0.3.1. Otherwise fixed in today's players. Open for those of 3915fcf |
+| [A lagging replica, or an edge that has just started with a wrong clock, can put the earlier place first](one-write-can-misorder-places.md) | a limit of saving in one write. Release 0.6.0 kept the order, with up to four writes |
 | [A key of the operator's own that looks cut short stops an upgraded node](own-key-stops-upgrade.md) | a limit. Otherwise partly fixed |
 | [After an upgrade, old summaries stayed but `export` hid them](upgrade-keeps-expired-summaries.md) | a limit. Otherwise partly fixed |
 | [The upgrade from 0.5.0 voids links to copies](upgrade-voids-download-links.md) | a limit of links from 0.5.0, which last six hours. Otherwise fixed, except for a resumed download that proves nothing |
@@ -246,6 +253,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A drain kept offering an edge that viewers could not use](drain-to-unusable-edge.md)
 - [A drain took a paused viewer's booking away](drain-unbooks-paused-viewer.md)
 - [A drained edge that was cut off counted as having confirmed](drained-edge-counts-as-confirmed.md)
+- [A replacement whose description the store dropped deleted the old recording](dropped-description-loses-recording.md)
 - [A faster speed that a resume had dropped was still shown](dropped-speed-still-shown.md)
 - [The answer to an earlier save hid that the last had none](earlier-answer-ends-watch.md)
 - [Of two backups of one store, the earlier won if it was restored first](earlier-backup-blocks-later.md)
@@ -331,6 +339,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An edge whose link was full refused seeks and resumes for want of an idle processor](full-link-refuses-for-processor.md)
 - [A studio with a full disk failed others' uploads](full-studio-fails-others-uploads.md)
 - [After a look further on, the saved place was behind the bookmark](glance-hides-offer.md)
+- [A glance pushed out the first place, where more than four were stored](glance-unseats-first-place.md)
 - [Four looks at search results erased the place that was watched to](glances-erase-watched-place.md)
 - [Twenty frames that are all in the window block Play](grid-of-frames-blocks-play.md)
 - [A client that had shut its sending half got no answer](half-closed-gets-no-answer.md)
@@ -414,6 +423,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Places saved before a restore went to another issuer's students](K3.md)
 - [A restore deleted a place that both the store and its backup held](K3-restore-pushes-out-live-place.md)
 - [Two readings of the figures showed one student's viewing](K30-two-readings-show-one-student.md)
+- [One pass takes a stream from the reserve on each edge](K31-one-pass-takes-reserve-on-each-edge.md)
 - [A conversion could fill the disk under an upload, and had no bound in all](K32-conversion-fills-disk.md)
 - [etcd is open by default](K34-etcd-is-open.md)
 - [Students with no issuer share places with a first issuer that 0.3.1 chose](K35-no-issuer-shares-first-issuers-places.md)
@@ -434,6 +444,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [K7: a second take was lost](k7-second-take-lost.md)
 - [An edge that started while one shard was down served no shard](K8.md)
 - [A paused viewer was sent back, and the pause was saved over](K9-pause-overwritten-by-rewind.md)
+- [An answer with `kept` had no `epoch`](kept-answer-lacks-epoch.md)
 - [A victim was refused on a connection that had shown an older pass](kept-connection-ignores-new-pass.md)
 - [A kept link overrode a newer link to the same lecture](kept-link-beats-newer-link.md)
 - [A stream server missed that one kept recording was gone](kept-recording-stays-lost.md)
@@ -462,6 +473,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A closing edit that is logged late closes the lecture to everyone for half a minute](late-closing-refuses-lecture.md)
 - [A cue after the lecture's end made the download as long as itself](late-cue-stretches-download.md)
 - [A first frame that misses the player's deadline is called a lack of slots](late-first-frame-says-no-slot.md)
+- [`convoy load` counted a late recovery as a wrong frame too](late-rewind-counts-as-wrong-frame.md)
 - [A `start` that was set after the load did nothing](late-start-ignored.md)
 - [A write with an unknown outcome was reported as a plain failure](late-write-reported-as-failure.md)
 - [A backup made after `erase` held the student](later-backup-holds-erased-student.md)
@@ -571,6 +583,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A visit under an old issuer allowed a take-over](old-issuers-visit-allows-take-over.md)
 - [A replica's old machine booted once, and its successor never counted again](old-machine-silences-successor.md)
 - [An old `no_quorum` sent viewers back after the store had returned](old-no-quorum-answer-sends-back.md)
+- [A page of a replaced recording took Watched from the new one](old-page-unwatches-new-recording.md)
 - [Two retired nodes' folders and one old config made a new shard drop positions](old-retention-returns-by-add-shard.md)
 - [One node with an old config and folder made its shard drop positions](old-retention-returns-with-node.md)
 - [A leftover shard recruited the new store's empty node](old-shard-steals-empty-node.md)
@@ -714,6 +727,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`lectures restored` reopened a closed lecture if one read lagged](restored-trusts-lagging-read.md)
 - [A restored upload became a second lecture, whose removal took the first one's original](restored-upload-makes-twin-and-loses-original.md)
 - [A restore published an upload again, though its lecture had been hidden](restored-upload-opens-hidden.md)
+- [`lectures restored` exited with 0 though erased students were back](restored-vouches-for-unknown-erasures.md)
 - [A Spanish result opened with English captions](result-opens-other-language.md)
 - [A search's result overrode the chosen captions](result-overrides-chosen-captions.md)
 - [On a full link, a student who pauses for a moment cannot resume, as the player insists on a larger picture](resume-in-full-cluster-asks-larger-picture.md)
@@ -772,6 +786,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A seek is late when its edge dies while another is frozen](seed-1408202.md)
 - [A recovery was braked by holds for another step back](seed-1582.md)
 - [A resume after a refused seek was judged against the old place](seed-2348.md)
+- [A save that was written twice made its player give up a sound edge](seed-2922.md)
 - [A player took back the place that it had saved for an interruption](seed-305122.md)
 - [A viewer who had come with patience was not told that their stream's server had failed](seed-305371.md)
 - [A play gets no answer in time while the only listed edge is deaf](seed-318333.md)
@@ -839,8 +854,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`/start` answered before the release](start-before-release.md)
 - [A read that lagged during a listing was never repeated](start-in-lag-keeps-lecture-open.md)
 - [`convoy stats` always failed with an encrypted etcd](stats-etcd-tls.md)
+- [During an upgrade, `positions status` advised `accept-loss`](status-advises-loss-in-upgrade.md)
 - [The installation's last check showed false TROUBLE lines](status-alarms-after-install.md)
 - [`convoy status` showed no trouble while the bucket gave no object](status-blind-to-volume-outage.md)
+- [With the library mounted nowhere, status showed no trouble, and `lectures` an empty list](status-silent-when-no-library-is-mounted.md)
 - [`convoy status` showed no trouble while no edge reached the store](status-silent-without-store.md)
 - [Streams ran faster than the manual's 4.5%](steering-passes-stated-limit.md)
 - [After a final refusal, a step by one frame undoes the seek before it](step-after-refusal-undoes-seek.md)
@@ -922,6 +939,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A stream server that had lost its library still counted as the reserve](unready-server-counts-as-reserve.md)
 - [A launch that could not be signed ended the edge](unsignable-launch-ends-edge.md)
 - [`convoy up` could not start after a drain](up-after-drain.md)
+- [A lecture that was begun before the upgrade and finished after it was not watched](upgrade-denies-watched.md)
 - [After an upgrade, a student's own launch ended her open lecture](upgrade-ends-open-lecture.md)
 - [The rolling upgrade from 0.3.0 breaks the rate](upgrade-handover-overfills.md)
 - [After the upgrade, other users could still read the originals of 0.5.0](upgrade-leaves-originals-readable.md)
