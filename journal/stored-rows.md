@@ -57,8 +57,8 @@ By its format, 0.6.0's value had 56 bytes in all three cases, and each replaced 
 | 0.6.0 | 21%, 18%, 22% | 6%, 6%, 7% |
 | Rows | 28%, 28%, 26% | 11%, 11%, 10% |
 
-**That is a third more, where the aim was no more.** The loads differ: 0.6.0's generator sent whole records with no times, and this one sends real saves with their runs.
-Neither begins viewings, for which 0.6.0 made up to four writes. It was not profiled. One suspect is `take_value`, which decodes a whole value only to find its length.
+**That was a third more, where the aim was no more.** The loads differ: 0.6.0's generator sent whole records with no times, and this one sends real saves with their runs.
+Neither begins viewings, for which 0.6.0 made up to four writes. [Part of it has since been won back](rows.md#winning-the-time-back).
 
 ## What is left
 
