@@ -35,3 +35,8 @@ Its log was not kept. A node that is short of processor time now counts as suspe
 - Spells are in the members' record in etcd. No director is elected without etcd, so the next one can always read them.
 
 One thing could not be. A drain offers only streams that have been steady for 5 s, and each stall unsettles them all. A sick edge's streams do not wait.
+
+## One budget for a machine
+
+It is not built. A first version, whose code was lost unreleased, let the nodes of one machine share one budget of processor time. It refused students from about 70% of the cores, and from 55% while an edge was frozen or restarting.
+Its changes to shedding also made simulated collapsed links settle worse. A next attempt should test those cases first.

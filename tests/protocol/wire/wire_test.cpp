@@ -20,14 +20,15 @@ TEST(Wire, PlayerMessagesSurviveARoundTrip) {
       R"({"type":"play","request":2,"lecture":7,"frame":9,"speed":150,"reason":"recover",)"
       R"("viewing":9007199254740991,"feed":false,"patience_ms":20,"stream":5,)"
       R"("due_in_ms":30,"save":{"sequence":4,"position":8,"epoch":3},"acknowledged":0})";
+  const std::string late_pause =
+      R"({"type":"save","sequence":4,"position":9,"epoch":0,"paused_ms":900000000,"stamp":7,)"
+      R"("stamp_ms":40,"played":9,"runs":[0,9],"rank":6})";
   for (const std::string_view text :
        {R"({"type":"play","request":1,"lecture":7})", recover.c_str(), R"({"type":"halt"})",
         R"({"type":"halt","before":0})",
         R"({"type":"save","sequence":4,"position":1200,"epoch":0})",
         R"({"type":"save","sequence":4,"position":1200,"interrupted":1210,"epoch":2,"claim":true})",
-        R"({"type":"save","sequence":4,"position":9,"epoch":0,"paused_ms":900000000,"stamp":7,)"
-        R"("stamp_ms":40,"played":9,"runs":[0,9],"rank":6})",
-        R"({"type":"beat"})"}) {
+        late_pause.c_str(), R"({"type":"beat"})"}) {
     const Decoded<PlayerMessage> decoded = decode_player_message(text);
     ASSERT_EQ(decoded.index(), 0) << text;
     EXPECT_EQ(encode(std::get<PlayerMessage>(decoded)), text);
