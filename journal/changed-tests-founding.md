@@ -15,4 +15,4 @@
 | The storm under clock steps drew no `add-shard` | It does | An added shard no longer believes a jump |
 | `OldFolder.ConvoyUpStartsItAsItIsWithEveryPosition`: the config file keeps its bytes | It keeps every setting, and gains `etcd.allow_open` alone | Commands now refuse an open etcd without it, so `up` writes the file anew |
 
-The script of the open bug K45 ingests before its cluster starts, so it now passes `--not-restored`. It still shows the bug, and its control still passes.
+The script of the open bug K45 and the audit's `damaged-lecture` ingest before their clusters start, so they now pass `--not-restored`. The script still shows the bug, and its control still passes.

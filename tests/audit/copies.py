@@ -37,7 +37,7 @@ def ingest(cluster: Cluster, *options: str | Path) -> None:
 
 
 def give_own_copies(cluster: Cluster) -> None:
-    ingest(cluster)
+    ingest(cluster, "--not-restored")
     for server in cluster.roles["stream"]:
         copy = shutil.copytree(cluster.folder / "library", cluster.folder / f"library{server}")
         cluster.environments[server] = os.environ | {"CONVOY_LIBRARY_FOLDER": str(copy)}
