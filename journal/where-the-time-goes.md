@@ -66,3 +66,28 @@ The kernel's share stands for sending and receiving. This run took no profile th
 
 The machines were busy, and not waiting for each other, so each must be given less to do. Edges and players take 91% of the time, and over half of that is the kernel's, which is probably paid for each message.
 So the order is: no further messages in trouble, then fewer messages, then less work for each. The store, at 5%, comes last.
+
+## After rows and sick nodes
+
+The same command ran once at `1c5cce62`, on another such machine. Its host took at most 0.11% of any 10 s, so the difference from the night above is the host's, as far as one run can tell. [Nights in turn](rows.md#shortened-release-nights) compare the two programs.
+
+**It passed**, with 88,301 viewers, no violation and no refusal. It took 10,989 processor-seconds, which is **256 µs a viewer-second, or 7.8 times the limit**.
+
+| Phase | Arrival | Rush | Faults | After |
+|---|---|---|---|---|
+| Playing viewers | 29,740 | 59,909 | 63,576 | 66,167 |
+| Edges: cores, the kernel's share | 5.0, 50% | 7.1, 58% | 6.9, 60% | 7.2, 62% |
+| Players | 4.2, 43% | 5.6, 49% | 5.5, 48% | 5.8, 49% |
+| Store | 0.76, 43% | 0.82, 32% | 0.66, 31% | 0.71, 29% |
+| Stream servers | 0.45, 38% | 0.50, 33% | 0.43, 34% | 0.43, 34% |
+| In line: edges, players, store, stream servers | 1.3, 1.4, 0.6, 0.2 | 1.4, 1.6, 0.6, 0.3 | 1.4, 1.6, 0.5, 0.3 | 1.4, 1.6, 0.5, 0.3 |
+| On disk: the store | 0.41 | 0.23 | 0.33 | 0.25 |
+| Cores of the median edge, the 90th percentile, the busiest | 0.16, 0.19, 0.21 | 0.23, 0.25, 0.29 | 0.21, 0.26, 0.32 | 0.24, 0.28, 0.29 |
+
+| ms | Median | Slowest 1% | Slowest |
+|---|---|---|---|
+| First frame | 8 | 22 | 176 |
+| Save | 244 | 557 | 682 |
+| Recovery of 6,859 victims | 391 | Not measured | 1,270 |
+
+The tail was the fault's. Only seven starts took over 100 ms, all within three seconds of the edge's freeze, and they waited about 163 ms before they asked the edge that served them.
