@@ -17,10 +17,11 @@ function(convoy_skip_optimising target)
   target_compile_options(${target} PRIVATE $<$<BOOL:${CONVOY_SANITIZE}>:-O0>)
 endfunction()
 
-# convoy_library(NAME DEPENDENCIES...) makes convoy_NAME from this folder's .cpp and .proto files.
+# convoy_library(NAME DEPENDENCIES...) makes convoy_NAME from this folder's .cpp and .proto files,
+# and its subfolders' .cpp files.
 # FOLDER/x.proto is included as "FOLDER/x.pb.h". A NAME_command.cpp file goes into the program.
 function(convoy_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   file(GLOB commands CONFIGURE_DEPENDS *_command.cpp)
   file(GLOB protos CONFIGURE_DEPENDS *.proto)
   list(REMOVE_ITEM sources ${commands} "")
@@ -38,7 +39,7 @@ function(convoy_library name)
   cmake_path(RELATIVE_PATH CMAKE_CURRENT_SOURCE_DIR BASE_DIRECTORY ${PROJECT_SOURCE_DIR}
              OUTPUT_VARIABLE folder)
   if(folder MATCHES "^src/")
-    file(GLOB files CONFIGURE_DEPENDS *.h *.cpp *.proto)
+    file(GLOB_RECURSE files CONFIGURE_DEPENDS *.h *.cpp *.proto)
     set(check ${PROJECT_SOURCE_DIR}/cmake/check_includes.cmake)
     add_custom_command(
       OUTPUT includes_checked

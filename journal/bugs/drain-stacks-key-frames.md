@@ -13,7 +13,7 @@ An independent tester (a model) found it, and wrote this account.
 
 **Runs** 3 of 3. With no drain there is none.
 
-**Cause** (by reading) Each edge admits as many viewers in step as 265 ms of key frames allow. `Admission::bursts_fit` (`roles/edge/admission.cpp`) skips that check for a handover, which keeps its exact schedule. So both halves' key frames fall due together, and take 500 ms. `review_class` then holds both streams steady, so they never drift apart.
+**Cause** (by reading) Each edge admits as many viewers in step as 265 ms of key frames allow. `Admission::bursts_fit` (`roles/edge/admission/admission.cpp`) skips that check for a handover, which keeps its exact schedule. So both halves' key frames fall due together, and take 500 ms. `review_class` then holds both streams steady, so they never drift apart.
 
 **How ordinary** A rolling restart during a premiere. A kill gave 20. Unlike K57, playing viewers suffer.
 

@@ -13,7 +13,7 @@ An independent tester (a model) found it, and wrote this account as far as the c
 
 **Runs** 2 of 2. With no stall, or with 0.4.0, none is refused.
 
-**Cause** (by reading) Once the first server is overdue, `ServerLinks::doubt_sleepers` (`roles/edge/server_links.cpp`) makes every sleeping link suspect, and `SourcePool::pick` asks none of them until it has answered the roll call. So the start needs 120 ms and three round trips, which passes its 300 ms. The next edge picks the same server first.
+**Cause** (by reading) Once the first server is overdue, `ServerLinks::doubt_sleepers` (`roles/edge/sources/server_links.cpp`) makes every sleeping link suspect, and `SourcePool::pick` asks none of them until it has answered the roll call. So the start needs 120 ms and three round trips, which passes its 300 ms. The next edge picks the same server first.
 
 **How ordinary** One brief stall or freeze in a quiet cluster with central stream servers. K87 needs repeated stalls.
 

@@ -13,7 +13,7 @@ An independent tester (a model) found it, and wrote this account as far as the c
 
 **Runs** 2 of 2. With 90 streams, all come back.
 
-**Cause** (by reading) `SourcePool::bring_some_home` (`roles/edge/source_pool.cpp`) and `ServerLinks::room_at_home` treat a move as a newcomer's demand. A full cluster leaves an empty server no room for newcomers.
+**Cause** (by reading) `SourcePool::bring_some_home` (`roles/edge/sources/source_pool.cpp`) and `ServerLinks::room_at_home` treat a move as a newcomer's demand. A full cluster leaves an empty server no room for newcomers.
 
 **How ordinary** Maintenance, or a server's return, at the peak.
 

@@ -13,7 +13,7 @@ An independent tester (a model) found it, and wrote this account as far as the c
 
 **Runs.** 3 of 3. The control passes: the edge is undrained first.
 
-**Cause.** She dials only the dead edge, so her route seems to leave the drained one out. By reading, src/roles/edge/connections.cpp would refuse her there as `draining`. O5 says that a drain holds, so stating this limit would also do.
+**Cause.** She dials only the dead edge, so her route seems to leave the drained one out. By reading, src/roles/edge/viewers/connections.cpp would refuse her there as `draining`. O5 says that a drain holds, so stating this limit would also do.
 
 **How ordinary.** One crash during maintenance of two edges.
 

@@ -13,7 +13,7 @@ An independent tester (a model) found it, and wrote this account.
 
 **Runs** 4 of 4. On 100 Mbit/s, none.
 
-**Cause** (by reading) `Connections::check_connection` (`roles/edge/connections_rounds.cpp`) samples the backlog once a second, and takes four hits for 4 s of backlog. At double speed key frames also come once a second, so each sample can meet a new one.
+**Cause** (by reading) `Connections::check_connection` (`roles/edge/viewers/connections_rounds.cpp`) samples the backlog once a second, and takes four hits for 4 s of backlog. At double speed key frames also come once a second, so each sample can meet a new one.
 
 **How ordinary** Plain use, with default ingest settings.
 

@@ -8,7 +8,7 @@
 #include "app/site/token_refusal.h"
 #include "protocol/routing/hashing.h"
 #include "protocol/routing/short_route.h"
-#include "roles/edge/saves.h"
+#include "roles/edge/saving/saves.h"
 
 namespace convoy::node {
 namespace {

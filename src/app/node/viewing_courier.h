@@ -4,7 +4,7 @@
 
 #include "app/commands/studio_link.h"
 #include "app/node/service.h"
-#include "roles/edge/viewing_log.h"
+#include "roles/edge/figures/viewing_log.h"
 
 namespace convoy::node {
 

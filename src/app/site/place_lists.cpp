@@ -6,7 +6,7 @@
 #include "app/site/lecture_lists.h"
 #include "app/site/lecture_site.h"
 #include "base/core/promises.h"
-#include "roles/edge/saves.h"
+#include "roles/edge/saving/saves.h"
 
 namespace convoy {
 namespace {

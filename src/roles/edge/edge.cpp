@@ -1,8 +1,8 @@
 #include "roles/edge/edge.h"
 
 #include "merging/planner/settings.h"
-#include "roles/edge/connections.h"
-#include "roles/edge/route_keys.h"
+#include "roles/edge/moves/route_keys.h"
+#include "roles/edge/viewers/connections.h"
 
 #include "protocol/routing/control_link.h"
 

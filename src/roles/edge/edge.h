@@ -10,8 +10,8 @@
 #include "protocol/positions/position_store.h"
 #include "protocol/routing/edge_directory.h"
 #include "protocol/routing/load_report.h"
-#include "roles/edge/edge_stats.h"
-#include "roles/edge/passes.h"
+#include "roles/edge/admission/passes.h"
+#include "roles/edge/figures/edge_stats.h"
 
 namespace convoy {
 

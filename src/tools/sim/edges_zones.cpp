@@ -3,7 +3,7 @@
 
 namespace convoy::sim {
 
-// As roles/edge/route_keys.h has it.
+// As roles/edge/moves/route_keys.h has it.
 ZoneName Edges::route_zone(const Stream& stream) const {
   if (options_.zones.students.empty()) return {};
   const ZoneNumber own = directory_.zone_of(stream.group->edge);

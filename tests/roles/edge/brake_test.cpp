@@ -1,4 +1,4 @@
-#include "roles/edge/brake.h"
+#include "roles/edge/streams/brake.h"
 
 #include "base/core/random.h"
 #include "roles/edge/bench.h"

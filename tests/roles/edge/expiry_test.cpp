@@ -1,7 +1,7 @@
 // What a connection may still do once its token has expired.
 
+#include "roles/edge/admission/entitlements.h"
 #include "roles/edge/bench.h"
-#include "roles/edge/entitlements.h"
 
 namespace convoy::testing {
 namespace {

@@ -1,4 +1,4 @@
-#include "roles/edge/held_frames.h"
+#include "roles/edge/streams/held_frames.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "roles/edge/intent.h"
+#include "roles/edge/viewers/intent.h"
 
 #include <gtest/gtest.h>
 

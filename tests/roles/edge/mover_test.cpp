@@ -1,4 +1,4 @@
-#include "roles/edge/mover.h"
+#include "roles/edge/moves/mover.h"
 
 #include <gtest/gtest.h>
 

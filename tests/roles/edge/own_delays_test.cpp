@@ -1,8 +1,8 @@
-#include "roles/edge/own_delays.h"
+#include "roles/edge/viewers/own_delays.h"
 
 #include <gtest/gtest.h>
 
-#include "roles/edge/path_reports.h"
+#include "roles/edge/viewers/path_reports.h"
 
 namespace convoy {
 namespace {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "roles/edge/bench.h"
-#include "roles/edge/position_writer.h"
+#include "roles/edge/saving/position_writer.h"
 
 namespace convoy::testing {
 namespace {

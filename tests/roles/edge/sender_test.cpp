@@ -1,9 +1,9 @@
-#include "roles/edge/sender.h"
+#include "roles/edge/viewers/sender.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "roles/edge/last_hop.h"
+#include "roles/edge/streams/last_hop.h"
 
 namespace convoy {
 namespace {

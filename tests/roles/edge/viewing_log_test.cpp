@@ -1,4 +1,4 @@
-#include "roles/edge/viewing_log.h"
+#include "roles/edge/figures/viewing_log.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "roles/edge/waiting_list.h"
+#include "roles/edge/admission/waiting_list.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

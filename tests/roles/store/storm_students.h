@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/core/random.h"
-#include "roles/edge/position_writer.h"
+#include "roles/edge/saving/position_writer.h"
 #include "support/world/world.h"
 
 namespace convoy::testing {

@@ -6,7 +6,7 @@
 
 #include "protocol/positions/clock_epoch.h"
 #include "protocol/positions/old_formats.h"
-#include "roles/edge/position_writer.h"
+#include "roles/edge/saving/position_writer.h"
 #include "roles/store/operated_store.h"
 
 namespace convoy::store {

@@ -5,7 +5,7 @@
 #include "base/core/random.h"
 #include "roles/director/placement.h"
 #include "roles/director/roster.h"
-#include "roles/edge/mover.h"
+#include "roles/edge/moves/mover.h"
 
 namespace convoy::testing {
 
