@@ -105,6 +105,9 @@ struct Config {
     std::string policy;                          // Empty for the planner's default.
     std::optional<double> steering_percent;      // Absent for the planner's default.
     std::optional<std::uint32_t> send_ahead_ms;  // Likewise.
+    // Spares the stream servers two fifths of release night's bytes (journal/edge-memory.md). Off
+    // by default, as some operators may not keep video near students. Set it wherever they may.
+    double memory_gib = 0;
   } edge;
   struct Multicast {
     std::vector<std::string> networks;

@@ -225,6 +225,7 @@ Report encode(const LoadReport& report) {
   }
   message.set_strained(report.load.strained);
   message.set_slow_disk(report.load.slow_disk);
+  message.set_from_memory(report.load.from_memory);
   message.set_held_up(report.load.held_up);
   message.set_streams(report.streams);
   message.set_receiving(report.receiving);
@@ -265,6 +266,7 @@ std::optional<LoadReport> decode(const Report& message) {
   report.load.booked = message.booked();
   report.load.strained = message.strained();
   report.load.slow_disk = message.slow_disk();
+  report.load.from_memory = message.from_memory();
   report.load.held_up = message.held_up();
   Resources& resources = report.load.resources;
   for (int index = 0; index < std::min<int>(message.resources_size(), resources.size()); ++index) {

@@ -97,9 +97,10 @@ struct NodeLoad {
   std::uint32_t room = 0;  // How many of those it has measured that it could carry. 0 if unknown.
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
   Resources resources;
-  double booked = 0;      // The share of its room that is taken or promised.
-  Stall last_stall;       // A Member tells the director of each one once.
-  bool strained = false;  // As its Room has it.
+  std::uint32_t from_memory = 0;  // The streams that an edge feeds from its memory.
+  double booked = 0;              // The share of its room that is taken or promised.
+  Stall last_stall;               // A Member tells the director of each one once.
+  bool strained = false;          // As its Room has it.
   bool slow_disk = false;
   // An edge's viewers whose frames were later than the rate's margin, in its last window.
   std::uint32_t held_up = 0;

@@ -41,6 +41,7 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
           .room = static_cast<std::uint32_t>(now.room),
           .tightest = now.tightest,
           .resources = now.resources,
+          .from_memory = static_cast<std::uint32_t>(now.streams_from_memory),
           .booked = now.booked,
           .last_stall = now.last_stall,
           .strained = now.strained,

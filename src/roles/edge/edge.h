@@ -30,6 +30,7 @@ struct EdgeSettings {
   std::size_t standbys_from = 200;
   std::size_t most_connections = SIZE_MAX;  // Beyond this, standbys are closed to make room.
   ViewingObserver* observer = nullptr;      // Must outlive the edge.
+  std::uint64_t memory_bytes = 0;           // For frames that later streams may need.
 };
 
 // Owns viewers' connections and their merge groups. Listen for viewers with it, and add it as an

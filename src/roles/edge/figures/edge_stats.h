@@ -29,6 +29,8 @@ struct EdgeStats {
   bool strained = false;
   std::uint64_t streams = 0;
   std::uint64_t streams_from_other_zones = 0;
+  std::uint64_t streams_from_memory = 0;
+  std::uint64_t memory_bytes = 0;    // In use.
   std::uint64_t stream_servers = 0;  // Those that answer.
   std::uint64_t room = 0;            // How many viewers like these it could carry. 0 if unknown.
   wire::Shortage tightest = wire::Shortage::kNone;  // What would run out first.
@@ -57,6 +59,7 @@ struct EdgeStats {
   std::uint64_t frame_bytes_sent = 0;  // Payloads as they leave: once for all, under multicast.
   double stream_seconds_from_other_zones = 0;
   std::uint64_t bytes_from_other_zones = 0;  // Payloads too.
+  std::uint64_t bytes_from_memory = 0;       // Likewise.
   std::uint64_t repairs = 0;
   std::uint64_t fallbacks = 0;  // Viewers whom multicast served too badly.
   std::uint64_t saved = 0;
