@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "app/node/membership.h"
 #include "base/core/cores.h"
 
 namespace convoy::node {
@@ -10,6 +11,8 @@ namespace {
 
 // They take about half of a core (docs/viewer-cost.md).
 constexpr std::size_t kSlotsForAThread = 4000;
+// So do these, with video of 5 Mbit/s.
+constexpr std::size_t kViewersForAThread = 1000;
 
 std::size_t share_of_cores(const Config& config, const NodeConfig& own, Cores cores) {
   std::size_t nodes = 1;
@@ -28,7 +31,9 @@ Cores find_cores() { return {std::thread::hardware_concurrency(), usable_cores()
 net::LoopOptions with_edge_threads(net::LoopOptions options, const Config& config,
                                    const NodeConfig& edge, Cores cores) {
   const std::size_t share = share_of_cores(config, edge, cores);
-  const std::size_t threads = config.edge.threads.value_or(share);
+  const std::size_t capacity = configured_capacity(config, edge);
+  const std::size_t useful = capacity == 0 ? share : (capacity - 1) / kViewersForAThread + 1;
+  const std::size_t threads = config.edge.threads.value_or(std::min(share, useful));
   options.socket_threads = threads > 1 ? threads : 0;
   options.handshake_threads = std::min(options.handshake_threads, share);
   return options;

@@ -12,9 +12,10 @@ struct Cores {
 
 Cores find_cores();
 
-// Fits the loop's threads to the edge's share of the machine, unless `edge.threads` names those for
-// sockets. Edges that the config lists under one host name divide its cores, since all of them
-// shake hands at once when one fails. `edge` has its defaults filled in.
+// Fits the loop's threads to the edge's share of the machine, and to its ceiling on viewers if it
+// has one, unless `edge.threads` names those for sockets. Edges that the config lists under one
+// host name divide its cores, since all of them shake hands at once when one fails. `edge` has its
+// defaults filled in.
 net::LoopOptions with_edge_threads(net::LoopOptions options, const Config& config,
                                    const NodeConfig& edge, Cores cores);
 // The same for a stream server, which divides the machine with the edges and its own kind, and has

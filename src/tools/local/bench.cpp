@@ -188,6 +188,7 @@ int run_bench(BenchOptions options) {
   options.load.fresh_store = true;
   check_times(options, trace);
   options.demand.viewers = load::forecast_audience(trace, trace.end()).peak_viewers;
+  if (trace.ingested.empty()) options.demand.frame_bytes = options.settings.library.frame_bytes;
   const Sizing sizing = size_cluster(options.demand, usable_cores());
 
   const ZonePlan& zones = options.demand.zones;

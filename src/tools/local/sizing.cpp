@@ -12,10 +12,8 @@
 namespace convoy::local {
 namespace {
 
-// For one thread, and viewers whose buffers are still empty need the most writes. Where cores are
-// short, more edges would only share them.
+// For one thread, and viewers whose buffers are still empty need the most writes.
 constexpr std::size_t kViewersPerEdge = 1500;
-constexpr std::size_t kViewersPerCrowdedEdge = 3000;
 constexpr std::size_t kViewersPerServer = 1000;
 constexpr std::size_t kLeastSlots = 300;
 constexpr std::size_t kLeastCapacity = 200;
@@ -24,6 +22,13 @@ constexpr std::size_t kSlotsPerViewer = 3;
 
 constexpr std::size_t divide_up(std::size_t amount, std::size_t parts) {
   return (amount + parts - 1) / parts;
+}
+
+// Where cores are short, more edges would only share them. Fewer wake less often and merge more.
+// A thread carries 5,000 viewers of tiny frames as it does 3,000 of real video. With standbys and a
+// lost edge's victims, more would pass 14,000 connections, where Linux gets slow to find ports.
+std::size_t viewers_for_crowded_edge(const Demand& demand) {
+  return 5000 - 2000 * std::min(demand.frame_bytes, kRealFrameBytes) / kRealFrameBytes;
 }
 
 std::size_t count_faults(const Demand& demand, std::string_view role) {
@@ -105,7 +110,7 @@ Sizing size_cluster(const Demand& demand, std::size_t cores) {
   ClusterShape shape{.zones = demand.zones.count,
                      .central_streams = demand.zones.central_round_trip_ms.has_value()};
   const std::size_t edges =
-      std::max({shape.edges, divide_up(demand.viewers, kViewersPerCrowdedEdge),
+      std::max({shape.edges, divide_up(demand.viewers, viewers_for_crowded_edge(demand)),
                 std::min(divide_up(demand.viewers, kViewersPerEdge), cores / 2)});
   shape.edges = demand.edges.value_or(with_spares(demand, "edge", edges));
   const std::size_t servers = std::max(

@@ -30,6 +30,9 @@ struct PlannedFault {
 // From T:KIND:ROLE. Throws std::invalid_argument.
 PlannedFault parse_fault(const std::string& text);
 
+// Of video at 1.5 Mbit/s.
+inline constexpr std::size_t kRealFrameBytes = 7500;
+
 struct Demand {
   std::size_t viewers = 0;
   std::vector<PlannedFault> faults;
@@ -37,6 +40,7 @@ struct Demand {
   std::optional<std::size_t> stream_servers;
   std::optional<std::uint32_t> total_slots;
   ZonePlan zones;
+  std::size_t frame_bytes = kRealFrameBytes;
 };
 
 struct Sizing {

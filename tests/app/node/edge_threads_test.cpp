@@ -25,6 +25,19 @@ TEST(EdgeThreads, ShareAMachinesCoresAmongItsEdges) {
   EXPECT_EQ(edge_threads(config, own, {1, 1}), 5);
 }
 
+TEST(EdgeThreads, AreNoMoreThanItsCeilingOnViewersCanUse) {
+  NodeConfig own = with_defaults({.role = "edge", .listen = "a:1"});
+  Config config;
+  config.edge.capacity = 1000;
+  EXPECT_EQ(edge_threads(config, own, {16, 16}), 0);
+  EXPECT_EQ(with_edge_threads({.handshake_threads = 8}, config, own, {16, 16}).handshake_threads,
+            8);
+  own.capacity = 2500;
+  EXPECT_EQ(edge_threads(config, own, {16, 16}), 3);
+  own.capacity = 100'000;
+  EXPECT_EQ(edge_threads(config, own, {16, 16}), 16);
+}
+
 TEST(EdgeThreads, ForHandshakesAreNoMoreThanTheEdgesShareOfCores) {
   const NodeConfig own = with_defaults({.role = "edge", .listen = "a:1"});
   Config config;

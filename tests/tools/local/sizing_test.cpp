@@ -72,6 +72,16 @@ TEST(SizeCluster, MoreCoresMeanMoreEdgesWithLessOnEach) {
   EXPECT_LT(5 * roomy.edge_capacity * 0.8, 9000);
 }
 
+TEST(SizeCluster, SmallFramesFillEdgesFurtherAndLeaveRoomForALostOne) {
+  Demand national{.viewers = 300'000, .faults = {parse_fault("1:freeze:edge")}, .frame_bytes = 128};
+  const Sizing sizing = size_cluster(national, 32);
+  EXPECT_GE((sizing.shape.edges - 1) * sizing.edge_capacity * 0.8, national.viewers);
+  EXPECT_LT(2 * sizing.edge_capacity, 14'000);  // Each viewer may have a standby.
+  EXPECT_EQ(sizing.edge_threads, 1);
+  national.frame_bytes = kRealFrameBytes;
+  EXPECT_GT(size_cluster(national, 32).shape.edges, sizing.shape.edges * 3 / 2);
+}
+
 TEST(SizeCluster, EdgesGetTheThreadsTheyNeedFromHalfOfTheCores) {
   EXPECT_EQ(size_cluster({.viewers = 500}, 32).edge_threads, 1);
   EXPECT_EQ(size_cluster({.viewers = 9000, .edges = 2}, 32).edge_threads, 3);
