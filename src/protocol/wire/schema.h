@@ -93,6 +93,7 @@ void fields(auto& io, Is<Play> auto& play) {
   io.optional("switching", play.switching);
   io.optional("lead_in", play.lead_in, true);
   io.optional("reports", play.reports);
+  io.optional("few_beats", play.few_beats);
   io.optional("reason", play.reason);
   io.optional("viewing", play.viewing);
   io.optional("device", play.device);

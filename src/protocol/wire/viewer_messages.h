@@ -78,6 +78,7 @@ struct Play {
   Rendition rendition = kStandardRendition;
   std::uint32_t recording = 0;  // As the player's description of the lecture names it. 0 for any.
   bool reports = false;         // The player wants stamps, and will send `late`.
+  bool few_beats = false;       // It expects no beats within a long message or a long wait.
   bool switching = false;       // Begin where the present stream has got to, if there is one.
   bool lead_in = true;          // False if the player holds the frames from the key frame on.
   PlayReason reason = PlayReason::kStart;

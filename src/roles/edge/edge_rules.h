@@ -17,6 +17,10 @@ inline constexpr Duration kWayBack = 500ms;
 
 // The protocol's, for an edge that owes an answer or frames.
 inline constexpr Duration kLongestSilence = 400ms;
+// And towards a player that asks for few beats: after a long message's frames have played, and
+// while its patience has more than a recovery's time left.
+inline constexpr Duration kSilenceAfterFrames = 200ms;
+inline constexpr Duration kPatientSilence = 1200ms;
 
 // Time for a distant player to connect, be admitted and tell the old edge.
 inline constexpr Duration kHandoverNotice = 1500ms;

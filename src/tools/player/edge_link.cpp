@@ -21,7 +21,7 @@ void EdgeLink::on_open(Time now) {
 }
 
 void EdgeLink::on_frames(const wire::Frames& frames) {
-  gap_ = std::min<Duration>(std::ssize(frames.payloads) * frames.period, timing::kEdgeBeat);
+  gap_ = std::min<Duration>(std::ssize(frames.payloads) * frames.period, timing::kLongestMessage);
   frames_due_ = heard_ + gap_;
 }
 
@@ -40,6 +40,6 @@ void EdgeLink::beat_if_due(Time now) {
   if (beat_due() <= now) send(now, wire::Beat{});
 }
 
-Time EdgeLink::beat_due() const { return sent_ + timing::kBeat; }
+Time EdgeLink::beat_due() const { return sent_ + timing::kOwnBeat; }
 
 }  // namespace convoy::player

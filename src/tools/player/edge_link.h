@@ -15,6 +15,7 @@ class EdgeLink {
   LinkId id() const { return id_; }
   const Address& address() const { return address_; }
   Time opened() const { return opened_; }
+  Time heard() const { return heard_; }
   bool is_open() const { return opened_ != kNever; }
 
   void on_open(Time now);
@@ -27,6 +28,8 @@ class EdgeLink {
   void send(Time now, const wire::PlayerMessage& message);
   void beat_if_due(Time now);
 
+  // From the last message to when the next is due.
+  Duration gap() const { return gap_; }
   // When it will have been silent for `limit`.
   Time silent_at(Duration limit) const { return heard_ + limit + context_.reading_lag; }
   // When its next message will be overdue by more than a stall.
@@ -46,7 +49,7 @@ class EdgeLink {
   Time heard_;
   Time sent_;
   Time frames_due_;
-  Duration gap_ = timing::kEdgeBeat;  // From the last message to when the next is due.
+  Duration gap_ = timing::kEdgeBeat;
 };
 
 }  // namespace convoy::player

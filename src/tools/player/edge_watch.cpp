@@ -16,14 +16,17 @@ Time EdgeWatch::loss_deadline(const EdgeLink& link) const {
       std::max(after(save_sent_, timing::kSaveAnswer + context_.path.delay()), backlog_until_));
 }
 
-Time EdgeWatch::silence_deadline(const EdgeLink& link) const {
-  return std::max(link.silent_at(context_.path.silence_limit()), link.overdue_at()) +
-         doubts_in_a_row_ * timing::kSilence;
+Time EdgeWatch::silence_deadline(const EdgeLink& link, bool flowing) const {
+  const Time usual =
+      std::max(link.silent_at(context_.path.silence_limit(link.gap())), link.overdue_at()) +
+      doubts_in_a_row_ * timing::kSilence;
+  const bool patient = flowing && link.heard() + promise::kRecovery < patient_until_;
+  return patient ? std::max(usual, link.silent_at(timing::kPatientBeat + timing::kSilence)) : usual;
 }
 
 Time EdgeWatch::doubt_deadline(const EdgeLink& link, bool flowing) const {
   if (doubted_) return kNever;
-  return std::min(silence_deadline(link),
+  return std::min(silence_deadline(link, flowing),
                   after(flowing ? first_frame_due_ : kNever, first_frame_hedge_));
 }
 
@@ -31,7 +34,7 @@ Time EdgeWatch::doubt_deadline(const EdgeLink& link, bool flowing) const {
 Time EdgeWatch::standby_deadline(const EdgeLink& link, bool flowing, bool will_stall) const {
   if (standby_due_ == kNever || standing_by_ || !flowing) return standby_due_;
   const Duration lead = will_stall ? timing::kStandbyLead - 2 * turn_ : turn_;
-  return std::min(standby_due_, silence_deadline(link) - lead);
+  return std::min(standby_due_, silence_deadline(link, flowing) - lead);
 }
 
 // The wait keeps a herd's standbys apart from its arrival, and from each other.
@@ -75,6 +78,7 @@ void EdgeWatch::on_lead_in(Time now) {
 
 void EdgeWatch::on_frames() {
   first_frame_due_ = kNever;
+  patient_until_ = Time::min();
   doubts_in_a_row_ = 0;
 }
 
@@ -86,7 +90,7 @@ void EdgeWatch::doubt() {
 
 void EdgeWatch::on_link_changed() {
   standing_by_ = doubted_ = expects_answer_ = false;
-  backlog_until_ = Time::min();
+  backlog_until_ = patient_until_ = Time::min();
   save_sent_ = kNever;
 }
 

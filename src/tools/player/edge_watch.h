@@ -32,6 +32,8 @@ class EdgeWatch {
   void on_save_answered(Time now, std::uint64_t sequence);
   // `due` is kNever if it is not to be timed, and `answer_by` if no action waits for it.
   void expect_first_frame(Time now, Time due, Time answer_by);
+  // The edge may put off the first frame until then.
+  void be_patient(Time until) { patient_until_ = until; }
   // A part of the first frame's lead-in shows how fast the link is.
   void on_lead_in(Time now);
   void on_frames();
@@ -39,12 +41,13 @@ class EdgeWatch {
 
  private:
   Time after(Time since, Duration limit) const;
-  Time silence_deadline(const EdgeLink& link) const;
+  Time silence_deadline(const EdgeLink& link, bool flowing) const;
 
   Context& context_;
   Time standby_due_ = kNever;
   Duration turn_{};  // Spreads the dials of one silence.
   Time admitted_;
+  Time patient_until_ = Time::min();
   Time first_frame_due_ = kNever;
   Duration first_frame_hedge_{};
   // Until then answers may queue behind a lead-in, or behind the frames that it has held up.

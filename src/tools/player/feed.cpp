@@ -264,6 +264,7 @@ void Feed::on_admitted(Time now, LinkId link, const wire::Admitted& admitted) {
   watch_.expect_first_frame(now,
                             timed ? now + admitted.due_in + context_.path.usual_delay() : kNever,
                             admission->answer_by);
+  watch_.be_patient(now + play.patience);
   listener_.on_admitted(now, play, admitted);
   report_edge(now);
 }

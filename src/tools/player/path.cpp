@@ -16,8 +16,9 @@ Duration Path::cushion() const {
                               timing::kMostCushion);
 }
 
-Duration Path::silence_limit() const {
-  return std::clamp(worst_ + timing::kEdgeBeat, timing::kSilence, timing::kLongestSilence);
+Duration Path::silence_limit(Duration gap) const {
+  return std::clamp(worst_ + std::max(gap, timing::kEdgeBeat), timing::kSilence,
+                    timing::kLongestSilence);
 }
 
 void Path::note_delay(Time now, Duration delay) {

@@ -16,8 +16,8 @@ class Path {
   Duration usual_delay() const { return usual_; }
   // The video to hold against the next delay.
   Duration cushion() const;
-  // For how long an edge that owes frames may be silent before another is asked too.
-  Duration silence_limit() const;
+  // For how long an edge may be silent before another is asked too, if a message is due in `gap`.
+  Duration silence_limit(Duration gap) const;
 
   void begin_run() { least_of_run_ = Duration::max(); }
   void note_delay(Time now, Duration delay);

@@ -55,7 +55,7 @@ EdgeLink& Requester::repeat_handover(Time now, Admission admission) {
 
 void Requester::begin(Time now, wire::Play play, Choices choices, bool urgent) {
   play.pass = pass_;
-  play.reports = true;
+  play.reports = play.few_beats = true;
   request_.emplace(context_, now, play, std::move(choices), urgent, /*hurries=*/!unheard_);
   if (play.after_failure && now < admitted_by_) request_->need_rivals_by(admitted_by_);
 }

@@ -18,6 +18,11 @@ inline constexpr Duration kShowBy = promise::kStart - 80ms;
 // 600 ms, and its catching up, is doubted, which gives it a rival too. The limit grows with the
 // delays that the link has shown.
 inline constexpr Duration kEdgeBeat = 400ms;
+// After frames, the next are due when those have played.
+inline constexpr Duration kLongestMessage = 560ms;
+// So often it beats for a viewer whose patience has more than a recovery's time left. Their screen
+// plays on, and they have no companions to gather.
+inline constexpr Duration kPatientBeat = 1200ms;
 inline constexpr Duration kSilence = 700ms;
 inline constexpr Duration kLongestSilence = promise::kRecovery / 2;
 // One who lacks the standby that their edge asked for dials it within this time before the doubt,
@@ -36,6 +41,8 @@ inline constexpr Duration kGiveUpOnProxy = 2 * promise::kRecovery;
 
 // Upkeep: with nothing owed, each side speaks as often as a playing viewer saves.
 inline constexpr Duration kBeat = promise::kSaveInterval;
+// A player waits a little longer, so that its saves leave no need for beats.
+inline constexpr Duration kOwnBeat = kBeat + 1s;
 inline constexpr Duration kIdleSilence = 2 * kBeat + 1s;
 inline constexpr Duration kSuspicion = kBeat;
 // So often a standby gets a beat, or is replaced if the successor has changed.

@@ -188,6 +188,7 @@ class Client : public LinkHandler, public Actor {
   }
 
   void on_message(Time now, LinkId, Encoding encoding, std::string_view message) override {
+    heard.push_back(now);
     if (encoding == Encoding::kText) {
       messages_.push_back(wire::decode_edge_message(message).value());
       const auto* interrupted = std::get_if<wire::Interrupted>(&messages_.back());
@@ -216,6 +217,7 @@ class Client : public LinkHandler, public Actor {
   Host& host;
   std::vector<Received> frames;
   std::vector<Received> lead_in;
+  std::vector<Time> heard;  // Each message's arrival.
   std::uint64_t sequence = 0;
   bool answers_interruptions = true;
   bool beats = true;

@@ -6,6 +6,8 @@ import {
   BEAT_MS,
   HEDGE_MS,
   IDLE_SILENCE_MS,
+  PATIENT_BEAT_MS,
+  RECOVERY_MS,
   SAVE_ANSWER_MS,
   SILENCE_MS,
   STANDBY_BEAT_MS,
@@ -23,6 +25,8 @@ export class EdgeWatch {
   doubted = false;
   /** The edge owes one even if a rival's refusal ends the request first. */
   expectsAnswer = false;
+  /** The edge may put off the first frame until then. */
+  private patientUntil = -Infinity;
   private firstFrame?: { admitted: number; due: number; wait: Wait; limit: number };
   /** For so long the edge has owed a save's answer, and given none. */
   private saveWait?: Wait;
@@ -51,8 +55,8 @@ export class EdgeWatch {
   }
 
   /** For an edge that owes frames or an answer. */
-  isOverdue(link: Link): boolean {
-    const silent = link.silence.exceeds(this.silenceLimit(link));
+  isOverdue(link: Link, flowing: boolean): boolean {
+    const silent = link.silence.exceeds(this.silenceLimit(link, flowing));
     return (
       !this.doubted && (silent || this.firstFrame?.wait.exceeds(this.firstFrame.limit) === true)
     );
@@ -71,7 +75,7 @@ export class EdgeWatch {
     if (this.standbyDue === Infinity || this.standingBy || !flowing) return false;
     // Screens that will stall go first. They are most, so they have two thirds of the time.
     const lead = willStall ? STANDBY_LEAD_MS - 2 * this.turn : this.turn;
-    return (this.standingBy = link.briefSilence.exceeds(this.silenceLimit(link) - lead));
+    return (this.standingBy = link.briefSilence.exceeds(this.silenceLimit(link, flowing) - lead));
   }
 
   /** The wait keeps a herd's standbys apart from its arrival, and from each other. */
@@ -103,6 +107,7 @@ export class EdgeWatch {
 
   onLinkChanged(): void {
     this.standingBy = this.doubted = this.expectsAnswer = false;
+    this.patientUntil = -Infinity;
     this.saveWait = undefined;
   }
 
@@ -112,9 +117,10 @@ export class EdgeWatch {
   }
 
   /** `answerBy` is Infinity if no action waits for the first frame. */
-  onAdmitted(answerBy: number): void {
+  onAdmitted(answerBy: number, patience = 0): void {
     this.answerBy = answerBy;
     this.admittedAt = this.environment.now();
+    this.patientUntil = this.admittedAt + patience;
   }
 
   onSaveAnswered(sequence: number): void {
@@ -139,13 +145,16 @@ export class EdgeWatch {
 
   onFrames(): void {
     this.firstFrame = undefined;
+    this.patientUntil = -Infinity;
     this.doubtsInARow = 0;
   }
 
-  private silenceLimit(link: Link): number {
-    return (
-      Math.max(this.routes.path.silenceLimit, link.overdueAfter) + this.doubtsInARow * SILENCE_MS
-    );
+  private silenceLimit(link: Link, flowing: boolean): number {
+    const usual =
+      Math.max(this.routes.path.silenceLimit(link.gap), link.overdueAfter) +
+      this.doubtsInARow * SILENCE_MS;
+    const patient = flowing && link.heard + RECOVERY_MS < this.patientUntil;
+    return patient ? Math.max(usual, PATIENT_BEAT_MS + SILENCE_MS) : usual;
   }
 
   private awaitFirstFrame(admitted: number, due: number): void {

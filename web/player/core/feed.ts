@@ -217,7 +217,7 @@ export class Feed implements LinkEvents {
         this.loseOldLink(splice.oldLink, "silence");
     } else if (link && watch.isLost(link)) {
       this.loseLink("silence");
-    } else if (link && this.owed && watch.isOverdue(link)) {
+    } else if (link && this.owed && watch.isOverdue(link, this.flowing)) {
       this.doubtEdge(link);
     } else if (link && watch.takeStandbyTurn(link, this.flowing, this.listener.wouldStall)) {
       this.requester.standBy(this.listener.identity(), this.reception.next, link);
@@ -343,7 +343,7 @@ export class Feed implements LinkEvents {
     }
     const { reception } = this;
     reception.onAdmitted(play, admitted, link);
-    this.watch.onAdmitted(answerBy);
+    this.watch.onAdmitted(answerBy, play.patience_ms);
     this.stalledLink = undefined;
     if (play.feed !== false && admitted.frame < this.lectureFrames) this.flow = "flowing";
     if (reception.owesFirstFrame && this.flowing) {

@@ -1,7 +1,7 @@
 import type { Environment, Socket } from "./environment.js";
 import { Wait } from "./pacing.js";
 import { decode, type EdgeMessage, type Frames, type PlayerMessage } from "./protocol.js";
-import { BEAT_MS, EDGE_BEAT_MS, SILENCE_MS } from "./timing.js";
+import { EDGE_BEAT_MS, LONGEST_MESSAGE_MS, OWN_BEAT_MS, SILENCE_MS } from "./timing.js";
 
 export interface LinkEvents {
   onOpen(link: Link, handshake?: number): void;
@@ -17,12 +17,13 @@ export class Link {
   opened: boolean;
   /** An admission, and what has followed it, while it waits to be proved by a frame. */
   readonly unproven: (EdgeMessage | Frames)[] = [];
+  /** The next message is due this long after the last one heard. */
+  gap = EDGE_BEAT_MS;
+  heard = 0;
   private readonly socket: Socket;
   private waiting?: PlayerMessage;
   private sent: number;
   private framesDue = -Infinity;
-  /** The next message is due this long after the last one heard. */
-  private gap = EDGE_BEAT_MS;
 
   constructor(
     private readonly environment: Environment,
@@ -69,11 +70,12 @@ export class Link {
   }
 
   beatIfDue(): void {
-    if (this.environment.now() >= this.sent + BEAT_MS) this.send({ type: "beat" });
+    if (this.environment.now() >= this.sent + OWN_BEAT_MS) this.send({ type: "beat" });
   }
 
   /** Silence counts from now. */
   startWaiting(): void {
+    this.heard = this.environment.now();
     this.silence = new Wait(this.environment);
     this.briefSilence = new Wait(this.environment);
   }
@@ -85,7 +87,7 @@ export class Link {
   private expectNext(last: EdgeMessage | Frames): void {
     const now = this.environment.now();
     if (last.type === "frames") {
-      this.framesDue = now + Math.min(last.payloads.length * last.period, EDGE_BEAT_MS);
+      this.framesDue = now + Math.min(last.payloads.length * last.period, LONGEST_MESSAGE_MS);
     }
     // The frames that were due will not come.
     if (last.type === "admitted") this.framesDue = now;

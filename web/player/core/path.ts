@@ -45,9 +45,10 @@ export class Path {
     return Math.min(this.cushion, 2 * CUSHION_PER_DELAY * this.usualDelay);
   }
 
-  /** For how long an edge that owes frames may be silent before another is asked too. */
-  get silenceLimit(): number {
-    return Math.min(Math.max(this.worstDelay + EDGE_BEAT_MS, SILENCE_MS), LONGEST_SILENCE_MS);
+  /** For how long an edge may be silent before another is asked too, if a message is due in `gap`. */
+  silenceLimit(gap: number): number {
+    const limit = this.worstDelay + Math.max(gap, EDGE_BEAT_MS);
+    return Math.min(Math.max(limit, SILENCE_MS), LONGEST_SILENCE_MS);
   }
 
   /** The run has lasted long enough for `delay` to mean something. */

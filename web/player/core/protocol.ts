@@ -70,6 +70,7 @@ export interface Play {
   switching?: boolean;
   lead_in?: boolean;
   reports?: boolean;
+  few_beats?: boolean;
   recording?: number;
   viewing?: number;
   device?: number;

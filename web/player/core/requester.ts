@@ -221,7 +221,7 @@ export class Requester {
 
   private begin(play: Play, choices: Choices, urgent: boolean): Request {
     this.withdraw();
-    const whole = { ...play, reports: true, pass: this.pass || undefined };
+    const whole = { ...play, reports: true, few_beats: true, pass: this.pass || undefined };
     return (this.request = new Request(
       this.environment,
       ++this.lastRequest,

@@ -17,6 +17,8 @@ export const SHOW_BY_MS = START_MS - 80;
 
 // Silence
 export const EDGE_BEAT_MS = 400;
+export const LONGEST_MESSAGE_MS = 560;
+export const PATIENT_BEAT_MS = 1200;
 export const SILENCE_MS = 700;
 export const LONGEST_SILENCE_MS = RECOVERY_MS / 2;
 export const STANDBY_LEAD_MS = EDGE_BEAT_MS;
@@ -29,6 +31,7 @@ export const GIVE_UP_ON_PROXY_MS = 2 * RECOVERY_MS;
 
 // Upkeep
 export const BEAT_MS = SAVE_INTERVAL_MS;
+export const OWN_BEAT_MS = BEAT_MS + 1000;
 export const IDLE_SILENCE_MS = 2 * BEAT_MS + 1000;
 export const SUSPICION_MS = BEAT_MS;
 export const STANDBY_BEAT_MS = 4 * BEAT_MS;

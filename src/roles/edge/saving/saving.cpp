@@ -76,8 +76,9 @@ void Saving::on_save_answered(Time now, LinkId link, std::uint64_t viewing,
   if (no_quorum) return on_save_failed(now, *viewer, *unsaved);
   if (saved != nullptr) viewer->acknowledged = saved->position;
   Recovery::on_save_answered(now, *viewer, answer);
-  const bool can_wait = saved != nullptr && viewer->last_sent + edge_rules::kLongestSilence <=
-                                                viewer->writer->answer_by();
+  const Time next_message =
+      std::max(viewer->last_sent + edge_rules::kLongestSilence, viewer->played_at);
+  const bool can_wait = saved != nullptr && next_message <= viewer->writer->answer_by();
   can_wait ? sender_.tell_with_next(now, *viewer, answer) : sender_.tell(now, *viewer, answer);
 }
 

@@ -281,6 +281,7 @@ void Connections::admit(Time now, Viewer& viewer, Duration due_in) {
     stats_.first_frames.add(now - request.arrived + due_in);
   }
   viewer.path.begin_run(play);
+  viewer.few_beats = play.few_beats;
   claims_.on_admitted(now + due_in, viewer, request);
   sender_.tell(now, viewer,
                wire::Admitted{.request = play.request,

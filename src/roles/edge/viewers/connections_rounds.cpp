@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kRound = 100ms;
 constexpr std::uint64_t kRoundsPerSecond = 1s / kRound;
-constexpr Duration kBeatWhenIdle = 4500ms;
+constexpr Duration kBeatWhenIdle = 4600ms;
 // Servers are given up a fixed time after their last delivery, and a viewer may have been heard up
 // to a beat after that.
 constexpr Duration kDeafAfter =
@@ -23,10 +23,20 @@ bool has_backlog(const Network& network, const Viewer& viewer) {
   return network.backlog_bytes(viewer.link) > kNoticeableBacklogBytes;
 }
 
+// The latest time for the next message.
+Time silence_limit(const Viewer& viewer) {
+  using namespace edge_rules;
+  if (!viewer.fed() && !viewer.request && !viewer.rider) return viewer.last_sent + kBeatWhenIdle;
+  const Time usual = viewer.last_sent + kLongestSilence;
+  if (!viewer.few_beats || viewer.request) return usual;
+  if (viewer.state() == Viewer::State::kMember)
+    return std::max(usual, viewer.played_at + kSilenceAfterFrames);
+  const Time patient = viewer.last_sent + kPatientSilence;
+  return !viewer.rider && patient + promise::kRecovery <= viewer.patience.until() ? patient : usual;
+}
+
 bool needs_beat(Time now, const Viewer& viewer) {
-  if (!viewer.fed() && !viewer.request && !viewer.rider)
-    return now - viewer.last_sent >= kBeatWhenIdle;
-  const Time limit = viewer.last_sent + edge_rules::kLongestSilence;
+  const Time limit = silence_limit(viewer);
   if (now + kRound < limit) return false;
   // A stream that goes by multicast needs beats, as only their acknowledgements show that the
   // viewer is in reach.

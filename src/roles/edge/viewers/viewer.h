@@ -245,8 +245,10 @@ struct Viewer {
   };
 
   LinkId link = 0;
-  Time last_sent;  // Sender's.
-  Bytes rider;     // Sender's. A text that waits for the next message.
+  Time last_sent;          // Sender's.
+  Time played_at;          // Sender's. By then the frames last sent will have played.
+  Bytes rider;             // Sender's. A text that waits for the next message.
+  bool few_beats = false;  // Connections'. As last admitted.
   PathReports path;
   Listening listening;
   std::uint32_t round = 0;  // Connections'. It spreads the checks made once a second.
