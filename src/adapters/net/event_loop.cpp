@@ -94,8 +94,10 @@ struct EventLoop::State {
     Batch batch{heard_until};
     Time end = now() + reading_time;
     bool catching_up = false;
+    Poller& poller = connections.poller;
+    poller.look();  // Asio's handlers might leave no time for it.
     while (true) {
-      batch.drained = !connections.poller.serve_one() && io.poll_one() == 0;
+      batch.drained = !poller.serve_one() && io.poll_one() == 0 && !poller.look();
       if (!batch.drained) ++batch.events;
       const Time time = now();
       if (time - std::exchange(batch.heard_until, time) > kStall && !catching_up) {
@@ -131,7 +133,9 @@ struct EventLoop::State {
     const Duration gather_time = std::min(next_gather_time, options.gather_time);
     next_gather_time = 2 * gather_time;
     const Time next_turn = last.heard_until + gather_time;
-    if (gather_time > 0s && (last.events > 0 || deadline < next_turn)) {
+    const bool busy = gather_time > 0s && (last.events > 0 || deadline < next_turn);
+    connections.poller.note_turn(busy);
+    if (busy || !connections.poller.wakes_asio()) {
       std::this_thread::sleep_until(next_turn);
     } else {
       unread_since = kNever;

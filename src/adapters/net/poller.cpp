@@ -1,5 +1,9 @@
 #include "adapters/net/poller.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/core/invariant.h"
@@ -24,8 +28,32 @@ void prefetch_all(std::span<const epoll_event> events) {
 }  // namespace
 
 Poller::Poller(const boost::asio::io_context::executor_type& executor)
-    : epoll_(executor, ::epoll_create1(EPOLL_CLOEXEC)) {
+    : epoll_(::epoll_create1(EPOLL_CLOEXEC)), waker_(executor, epoll_) {
   await_ready();
+}
+
+Poller::~Poller() {
+  if (!wakes_asio()) ::close(epoll_);
+}
+
+void Poller::note_turn(bool busy) {
+  busy_turns_ = std::clamp(busy_turns_ + (busy ? 1 : -1), 0, kTurnsToChange);
+  if (busy_turns_ == kTurnsToChange && wakes_asio()) waker_.release();
+  if (busy_turns_ > 0 || wakes_asio()) return;
+  // If the kernel has no memory for it, the loop goes on looking in each turn.
+  boost::system::error_code ignored;
+  std::ignore = waker_.assign(epoll_, ignored);
+  await_ready();
+}
+
+bool Poller::look() { return !wakes_asio() && find_ready(); }
+
+bool Poller::find_ready() {
+  if (unserved_.empty()) {
+    const int count = ::epoll_wait(epoll_, found_.data(), found_.size(), 0);
+    unserved_ = std::span(found_).first(std::max(count, 0));
+  }
+  return !unserved_.empty();
 }
 
 void Poller::watch(Watcher& watcher, int socket, bool reads, bool writes) {
@@ -35,7 +63,7 @@ void Poller::watch(Watcher& watcher, int socket, bool reads, bool writes) {
   // A socket in the set reports its failure, whatever it is watched for.
   const int change = wanted == 0 ? EPOLL_CTL_DEL : before == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
   epoll_event event{wanted, {.ptr = &watcher}};
-  invariant(::epoll_ctl(epoll_.native_handle(), change, socket, &event) == 0,
+  invariant(::epoll_ctl(epoll_, change, socket, &event) == 0,
             "the kernel has memory to watch a socket");
   if (wanted != 0) return;
   for (epoll_event& found : unserved_) {
@@ -60,11 +88,10 @@ bool Poller::serve_one() {
 }
 
 void Poller::await_ready() {
-  epoll_.async_wait(boost::asio::posix::descriptor_base::wait_read, [this](auto error) {
-    if (error) return;
-    const int count = ::epoll_wait(epoll_.native_handle(), found_.data(), found_.size(), 0);
-    if (count <= 0) return await_ready();
-    unserved_ = std::span(found_).first(count);
+  if (!wakes_asio() || std::exchange(awaiting_, true)) return;
+  waker_.async_wait(boost::asio::posix::descriptor_base::wait_read, [this](auto /*error*/) {
+    awaiting_ = false;
+    if (!find_ready()) await_ready();
   });
 }
 

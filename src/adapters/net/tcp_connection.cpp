@@ -70,7 +70,7 @@ void ConnectionTable::expect_sends(std::span<const LinkId> links) const {
 }
 
 void ConnectionTable::flush() {
-  for (const auto& connection : unflushed) connection->flush();
+  for (TcpConnection* connection : unflushed) connection->flush();
   unflushed.clear();
 }
 
@@ -409,7 +409,7 @@ void TcpConnection::write(const Prefix& prefix, Bytes body) {
 
 void TcpConnection::request_flush() {
   if (awaiting_writable_ || std::exchange(flush_requested_, true)) return;
-  table_.unflushed.push_back(shared_from_this());
+  table_.unflushed.push_back(this);
 }
 
 void TcpConnection::flush() {
@@ -492,6 +492,7 @@ void TcpConnection::release() {
     --self->traffic_->connections;
     self->table_.by_id.erase(self->id_);
     self->protocol_->on_end(EventLoop::now(), self->failure_);
+    std::erase(self->table_.unflushed, self.get());
   });
 }
 

@@ -50,7 +50,7 @@ struct ConnectionTable {
   Poller http_poller{executor};  // For accepted HTTP connections until they are trusted.
   LinkId last_id = 0;
   boost::unordered_flat_map<LinkId, std::shared_ptr<TcpConnection>> by_id;
-  std::vector<std::shared_ptr<TcpConnection>> unflushed;
+  std::vector<TcpConnection*> unflushed;  // Each leaves it before it leaves `by_id`.
   std::deque<std::shared_ptr<TcpConnection>> costly_reads;
   std::deque<std::shared_ptr<TcpConnection>> http_reads;  // Those of `http_poller`.
   std::vector<char> read_space = std::vector<char>(256 << 10);
