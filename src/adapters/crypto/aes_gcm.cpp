@@ -11,28 +11,71 @@
 namespace convoy::crypto {
 namespace {
 
-// Only its table of functions is used, so threads may share it.
-const IMB_MGR& library() {
-  static const IMB_MGR* const manager = [] {
-    IMB_MGR* made = alloc_mb_mgr(0);
-    invariant(made != nullptr, "there is memory for the cipher library");
-    init_mb_mgr_auto(made, nullptr);
-    invariant(imb_get_errno(made) == 0, "the cipher library starts");
-    return made;
+// Video has left the processor's cache by the time that it is sent, and so has the memory that it
+// is decrypted into. So a long text is taken in steps, and memory is fetched while the cipher works
+// (journal/less-work-for-a-message.md).
+constexpr std::size_t kStepBytes = 1536;
+constexpr std::size_t kBytesAhead = 2 * kStepBytes;
+constexpr std::size_t kLeastBytesInSteps = 2 << 10;
+constexpr std::size_t kBlockBytes = 16;
+
+// Into the second level, which has room for more requests than the first. It may pass the text's
+// end, as what comes next usually lies there.
+void fetch_ahead(const char* place, std::size_t from, std::size_t to) {
+  constexpr std::size_t kCacheLine = 64;
+  for (std::size_t offset = from; offset < to; offset += kCacheLine)
+    __builtin_prefetch(place + offset, 0, 2);
+  asm volatile("");
+}
+
+// The library's functions for one length of key. Threads may share them.
+struct Functions {
+  aes_gcm_pre_t prepare;
+  aes_gcm_enc_dec_t encrypt;
+  aes_gcm_enc_dec_t decrypt;
+  aes_gcm_init_t begin;
+  aes_gcm_enc_dec_update_t encrypt_more;
+  aes_gcm_enc_dec_update_t decrypt_more;
+  aes_gcm_enc_dec_finalize_t end_encrypting;
+  aes_gcm_enc_dec_finalize_t end_decrypting;
+};
+
+const Functions& functions_for(std::size_t key_bytes) {
+  static const std::array<Functions, 2> both = [] {
+    const std::unique_ptr<IMB_MGR, void (*)(IMB_MGR*)> all(alloc_mb_mgr(0), free_mb_mgr);
+    invariant(all != nullptr, "there is memory for the cipher library");
+    init_mb_mgr_auto(all.get(), nullptr);
+    invariant(imb_get_errno(all.get()) == 0, "the cipher library starts");
+    return std::array{Functions{all->gcm128_pre, all->gcm128_enc, all->gcm128_dec, all->gcm128_init,
+                                all->gcm128_enc_update, all->gcm128_dec_update,
+                                all->gcm128_enc_finalize, all->gcm128_dec_finalize},
+                      Functions{all->gcm256_pre, all->gcm256_enc, all->gcm256_dec, all->gcm256_init,
+                                all->gcm256_enc_update, all->gcm256_dec_update,
+                                all->gcm256_enc_finalize, all->gcm256_dec_finalize}};
   }();
-  return *manager;
+  return both[key_bytes == 32 ? 1 : 0];
 }
 
 const std::uint8_t* raw(const char* bytes) { return reinterpret_cast<const std::uint8_t*>(bytes); }
 std::uint8_t* raw(char* bytes) { return reinterpret_cast<std::uint8_t*>(bytes); }
+
+// `cold` is where `from` or `to` begins.
+void take_steps(aes_gcm_enc_dec_update_t update, const gcm_key_data& key, gcm_context_data& state,
+                std::string_view from, char* to, const char* cold) {
+  fetch_ahead(cold, 0, kBytesAhead);
+  for (std::size_t done = 0; done < from.size(); done += kStepBytes) {
+    const std::string_view step = from.substr(done, kStepBytes);
+    fetch_ahead(cold + done, kBytesAhead, kBytesAhead + step.size());
+    update(&key, &state, raw(to + done), raw(step.data()), step.size());
+  }
+}
 
 }  // namespace
 
 struct AesGcm::Key {
   // The library's header aligns this only for callers who define LINUX.
   alignas(64) gcm_key_data tables;
-  aes_gcm_enc_dec_t encrypt;
-  aes_gcm_enc_dec_t decrypt;
+  const Functions* run;
 };
 
 bool AesGcm::is_available() {
@@ -44,11 +87,8 @@ bool AesGcm::is_available() {
 
 AesGcm::AesGcm(std::string_view key) : key_(std::make_unique<Key>()) {
   invariant(is_available() && (key.size() == 16 || key.size() == 32), "AES-GCM has a usable key");
-  const IMB_MGR& from = library();
-  const bool is_long = key.size() == 32;
-  (is_long ? from.gcm256_pre : from.gcm128_pre)(key.data(), &key_->tables);
-  key_->encrypt = is_long ? from.gcm256_enc : from.gcm128_enc;
-  key_->decrypt = is_long ? from.gcm256_dec : from.gcm128_dec;
+  key_->run = &functions_for(key.size());
+  key_->run->prepare(key.data(), &key_->tables);
 }
 
 AesGcm::~AesGcm() { OPENSSL_cleanse(&key_->tables, sizeof key_->tables); }
@@ -58,8 +98,40 @@ void AesGcm::prefetch() const { fetch_early(*key_); }
 void AesGcm::seal(const Nonce& nonce, std::string_view associated, std::string_view plain,
                   char* sealed) const {
   gcm_context_data state;
-  key_->encrypt(&key_->tables, &state, raw(sealed), raw(plain.data()), plain.size(), nonce.data(),
-                raw(associated.data()), associated.size(), raw(sealed + plain.size()), kTagBytes);
+  key_->run->encrypt(&key_->tables, &state, raw(sealed), raw(plain.data()), plain.size(),
+                     nonce.data(), raw(associated.data()), associated.size(),
+                     raw(sealed + plain.size()), kTagBytes);
+}
+
+// Short parts are copied together, and encrypted where they then lie. The cipher is quickest when
+// it is given whole blocks.
+void AesGcm::seal(const Nonce& nonce, std::string_view associated,
+                  std::span<const std::string_view> parts, char* sealed) const {
+  gcm_context_data state;
+  char* copied = sealed;  // From here to `end` is not encrypted yet.
+  char* end = sealed;
+  const auto encrypt_copied = [&] {
+    key_->run->encrypt_more(&key_->tables, &state, raw(copied), raw(copied), end - copied);
+  };
+  for (std::string_view part : parts) {
+    if (part.size() >= kLeastBytesInSteps) {
+      if (copied == sealed) {
+        key_->run->begin(&key_->tables, &state, nonce.data(), raw(associated.data()),
+                         associated.size());
+      }
+      const std::size_t head = (kBlockBytes - (end - copied) % kBlockBytes) % kBlockBytes;
+      const std::string_view middle = part.substr(head, (part.size() - head) & ~(kBlockBytes - 1));
+      end += part.copy(end, head);
+      if (end > copied) encrypt_copied();
+      take_steps(key_->run->encrypt_more, key_->tables, state, middle, end, middle.data());
+      copied = end += middle.size();
+      part.remove_prefix(head + middle.size());
+    }
+    end += part.copy(end, part.size());
+  }
+  if (copied == sealed) return seal(nonce, associated, std::string_view(sealed, end), sealed);
+  if (end > copied) encrypt_copied();
+  key_->run->end_encrypting(&key_->tables, &state, raw(end), kTagBytes);
 }
 
 bool AesGcm::open(const Nonce& nonce, std::string_view associated, std::string_view sealed,
@@ -68,8 +140,15 @@ bool AesGcm::open(const Nonce& nonce, std::string_view associated, std::string_v
   const std::size_t size = sealed.size() - kTagBytes;
   gcm_context_data state;
   std::array<std::uint8_t, kTagBytes> tag{};
-  key_->decrypt(&key_->tables, &state, raw(plain), raw(sealed.data()), size, nonce.data(),
-                raw(associated.data()), associated.size(), tag.data(), tag.size());
+  if (size < kLeastBytesInSteps) {
+    key_->run->decrypt(&key_->tables, &state, raw(plain), raw(sealed.data()), size, nonce.data(),
+                       raw(associated.data()), associated.size(), tag.data(), tag.size());
+  } else {
+    key_->run->begin(&key_->tables, &state, nonce.data(), raw(associated.data()),
+                     associated.size());
+    take_steps(key_->run->decrypt_more, key_->tables, state, sealed.substr(0, size), plain, plain);
+    key_->run->end_decrypting(&key_->tables, &state, tag.data(), tag.size());
+  }
   return CRYPTO_memcmp(tag.data(), sealed.data() + size, tag.size()) == 0;
 }
 
@@ -86,6 +165,7 @@ AesGcm::AesGcm(std::string_view) { invariant(false, "AES-GCM is used only where 
 AesGcm::~AesGcm() = default;
 void AesGcm::prefetch() const {}
 void AesGcm::seal(const Nonce&, std::string_view, std::string_view, char*) const {}
+void AesGcm::seal(const Nonce&, std::string_view, std::span<const std::string_view>, char*) const {}
 bool AesGcm::open(const Nonce&, std::string_view, std::string_view, char*) const { return false; }
 
 }  // namespace convoy::crypto

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <span>
 #include <string_view>
 
 namespace convoy::crypto {
@@ -25,6 +26,9 @@ class AesGcm {
   // `sealed` has room for the text and the tag behind it. It may be where the text is.
   void seal(const Nonce& nonce, std::string_view associated, std::string_view plain,
             char* sealed) const;
+  // The same for a text in parts, none of which lies in `sealed`.
+  void seal(const Nonce& nonce, std::string_view associated,
+            std::span<const std::string_view> parts, char* sealed) const;
   // `plain` has room for all of `sealed` but its tag. After false, what is there must not be used.
   [[nodiscard]] bool open(const Nonce& nonce, std::string_view associated, std::string_view sealed,
                           char* plain) const;

@@ -134,7 +134,7 @@ Transfer TlsRecords::write(const Outbox& outbox, std::span<char> scratch) {
   if (!unsent_.empty()) return send_unsent();
   std::size_t filled = 0;
   if (std::exchange(owes_key_update_, false) || sending_.records_used() >= records_for_each_key_) {
-    filled = seal(kKeyUpdate, kHandshake, scratch.data());
+    filled = seal({kKeyUpdate}, kHandshake, scratch.data());
     sending_.update();
   }
   Outbox::Reader reader(outbox);
@@ -156,31 +156,31 @@ Transfer TlsRecords::send_unsent() {
   return {unsent_.empty() ? Status::kMoved : Status::kWantsWrite};
 }
 
-// The cipher reads memory that has left the processor's cache more slowly than a copy does.
 std::size_t TlsRecords::seal_data(Outbox::Reader& reader, std::span<char> room) {
-  const std::size_t most = std::min(room.size() - kOverheadBytes, kMostContentBytes);
-  return seal_in_place(reader.copy_to(room.subspan(kHeaderBytes, most)), kData, room.data());
+  Parts parts;
+  for (std::size_t left = std::min(room.size() - kOverheadBytes, kMostContentBytes);
+       left > 0 && !reader.at_end(); left -= parts.back().size()) {
+    parts.push_back(reader.take(left));
+  }
+  return seal(std::move(parts), kData, room.data());
 }
 
-std::size_t TlsRecords::seal(std::string_view content, char type, char* record) {
-  return seal_in_place(content.copy(record + kHeaderBytes, content.size()), type, record);
-}
-
-std::size_t TlsRecords::seal_in_place(std::size_t content_bytes, char type, char* record) {
-  const std::size_t length = content_bytes + kOverheadBytes - kHeaderBytes;
+std::size_t TlsRecords::seal(Parts&& content, char type, char* record) {
+  content.emplace_back(&type, 1);
+  std::size_t length = AesGcm::kTagBytes;
+  for (const std::string_view part : content) length += part.size();
   const std::array<char, kHeaderBytes> header{kData, 3, 3, static_cast<char>(length >> 8),
                                               static_cast<char>(length)};
-  char* const content = std::ranges::copy(header, record).out;
-  content[content_bytes] = type;
+  std::ranges::copy(header, record);
   sending_.cipher().seal(sending_.next_nonce(), {record, kHeaderBytes},
-                         {content, content_bytes + 1}, content);
+                         std::span(content.data(), content.size()), record + kHeaderBytes);
   return kHeaderBytes + length;
 }
 
 void TlsRecords::send_close_notice() {
   invariant(unsent_.empty(), "a close notice follows whole records");
   std::array<char, kCloseNotice.size() + kOverheadBytes> record{};
-  seal(kCloseNotice, kAlert, record.data());
+  seal({kCloseNotice}, kAlert, record.data());
   send_some(socket_, record);
 }
 

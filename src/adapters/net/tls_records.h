@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
 
 #include "adapters/crypto/aes_gcm.h"
@@ -59,9 +60,10 @@ class TlsRecords final : public Channel {
   void expect_write() const override { sending_.cipher().prefetch(); }
 
  private:
+  using Parts = boost::container::small_vector<std::string_view, 32>;
+
   // Each returns the record's size.
-  std::size_t seal(std::string_view content, char type, char* record);
-  std::size_t seal_in_place(std::size_t content_bytes, char type, char* record);
+  std::size_t seal(Parts&& content, char type, char* record);
   std::size_t seal_data(Outbox::Reader& reader, std::span<char> room);
   Transfer send_unsent();
 
