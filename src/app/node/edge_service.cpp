@@ -89,6 +89,12 @@ void measure_crossings(Readings& out, const EdgeStats& stats) {
               "Bytes of frames received from other zones");
 }
 
+void measure_memory(Readings& out, const EdgeStats& stats) {
+  out.gauge("streams_from_memory", stats.streams_from_memory, "Streams being fed from memory");
+  out.gauge("frame_memory_bytes", stats.memory_bytes, "What is in use of edge.memory_gib");
+  out.counter("bytes_from_memory", stats.bytes_from_memory, "Bytes of frames taken from memory");
+}
+
 class EdgeService final : public Service {
  public:
   explicit EdgeService(const Context& context)
@@ -121,7 +127,9 @@ class EdgeService final : public Service {
                .multicast = multicast_.get(),
                // The other files are for handshakes under way, pages and other nodes.
                .most_connections = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX)) / 4 * 3,
-               .observer = courier_.log()},
+               .observer = courier_.log(),
+               .memory_bytes =
+                   static_cast<std::uint64_t>(context.config.edge.memory_gib * (1 << 30))},
               std::random_device()()),
         door_(context, store_, edge_),
         api_(std::bind_front(&Doorkeeper::judge, &door_), member_, library_, positions_),
@@ -198,6 +206,7 @@ class EdgeService final : public Service {
     out.gauge("edge_streams", stats.streams, "Streams being received");
     out.gauge("stream_servers", stats.stream_servers, "Stream servers that answer");
     measure_crossings(out, stats);
+    measure_memory(out, stats);
     measure_room(out, {stats.processor_load, stats.link_load}, static_cast<double>(stats.room));
     out.gauge("newcomer_level", stats.newcomer_level,
               "The share of the room that newcomers may fill");

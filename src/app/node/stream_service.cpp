@@ -64,7 +64,9 @@ class StreamService final : public Service {
     out.gauge("edges", stats.edges, "Edges connected");
     out.counter("opened", stats.opened, "Streams opened");
     out.counter("refused", stats.refused, "Requests refused");
-    out.counter("stream_seconds", stats.stream_seconds, "Seconds sent, over all streams");
+    out.counter("stream_seconds", stats.stream_seconds, "Seconds of video, over all streams");
+    out.counter("memory_seconds", stats.memory_seconds,
+                "Of those, the seconds that edges took from their memory instead");
     out.counter("frames", stats.frames, "Frames sent");
     out.counter("payload_bytes", stats.payload_bytes, "Bytes of frames sent");
     out.counter("message_bytes", stats.message_bytes, "Bytes of frames and their headers sent");

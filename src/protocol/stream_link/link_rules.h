@@ -48,6 +48,10 @@ inline constexpr std::size_t kDeliveryBytes = 64 << 10;
 // take over unnoticed.
 inline constexpr Duration kStarvedAfter = 3 * kTick;
 
+// While an edge feeds a stream from its memory, the server begins to read this long before it must
+// send again.
+inline constexpr Duration kReadyAhead = 1s;
+
 // An edge gives a server up after this much silence.
 inline constexpr Duration kServerSilence = kBlackoutSilence + kCatchingUp + kTick;
 static_assert(kBlackoutSilence - kTick + kBeat < kServerSilence);

@@ -60,6 +60,7 @@ void Shipment::deliver(const Send& send) {
   // These are said once.
   delivery.clear_refused();
   delivery.clear_starving();
+  delivery.clear_standing_by();
   delivery.clear_shed_share();
   delivery.clear_padding();
   message_bytes += runs_.size();

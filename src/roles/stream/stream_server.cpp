@@ -108,6 +108,10 @@ void StreamServer::obey(Time now, Edges::value_type& from) {
     stream->second.rate =
         stream->second.nominal_rate * (1 + std::clamp(pace.drift(), -kMaxDrift, kMaxDrift));
   }
+  for (const Spare& order : orders_.spare()) {
+    const auto stream = edge.streams.find(order.stream());
+    if (stream != edge.streams.end()) spare(stream->second, order.until());
+  }
   const bool was_asleep = std::exchange(edge.asleep, orders_.may_sleep() && edge.streams.empty() &&
                                                          !edge.way.troubled() && !is_warming(edge));
   if (!edge.asleep) wake(now);
@@ -120,7 +124,7 @@ void StreamServer::obey(Time now, Edges::value_type& from) {
     const auto stream = edge.streams.find(request.stream());
     if (stream == edge.streams.end()) continue;
     const bool burst = ++opened_this_turn_ > kWholeLeadsATick * (1 + resting_ticks_);
-    add_due_frames(now, stream->first, stream->second, burst ? kMostAtOnce : kLead, *answer);
+    add_due_frames(now, edge, stream->first, stream->second, burst ? kMostAtOnce : kLead, *answer);
   }
   // Other edges should hear soon that it is full.
   if (!answer->delivery.refused().empty()) end_rest(now);
@@ -206,7 +210,7 @@ void StreamServer::fill(Time now, Edges::value_type& to, Shipment& shipment) {
       edge.first_in_turn = next->first;
       return;
     }
-    add_due_frames(now, next->first, next->second, kMostAtOnce, shipment);
+    add_due_frames(now, edge, next->first, next->second, kMostAtOnce, shipment);
   }
 }
 
@@ -257,14 +261,17 @@ void StreamServer::review_room(Time now) {
   debt_.set_rates(room_.link_rate(), work_.bytes, work_.bytes);
   debt_.pay_until(now);
   kept_.expire(now);
+  Work flowing = work_;
   for (auto& [link, edge] : edges_) {
+    flowing -= edge.standing_by;
     // A congested edge's acknowledgements wait in its own queue, which says nothing of this link.
     const bool telling = !edge.congested && !edge.streams.empty();
     telling ? room_.links().offer(now, link) : room_.links().drop(link);
     // Trouble that every edge shares is judged once, as the server's.
     const bool apart = telling && !room_.troubled();
     apart ? edge.way.links().offer(now, link) : edge.way.links().drop(link);
-    if (!edge.way.look(now, {.flowing = edge.work, .frames = edge.frames})) continue;
+    if (!edge.way.look(now, {.flowing = edge.work - edge.standing_by, .frames = edge.frames}))
+      continue;
     edge.shed_share = excess(edge.way, edge.work);
     // A way that has shrunk may recover at any time, and until then its edge's newcomers would be
     // told to wait although other edges have room.
@@ -274,7 +281,7 @@ void StreamServer::review_room(Time now) {
   }
   const bool late = now - next_turn() > kTick / 2 ||
                     (!under_way_.empty() && now - under_way_.front()->decided > kTick / 2);
-  if (!room_.look(now, {work_, stats_.frames, late && !asleep_})) return;
+  if (!room_.look(now, {flowing, stats_.frames, late && !asleep_})) return;
   const double share = excess(room_, work_);
   if (share == 0) return;
   spdlog::warn("the {} cannot carry this server's {} streams: shedding {:.0f}%",
@@ -375,7 +382,8 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request, Delivery&
   if (!valid || !has_room(edge, millislots, request)) return refuse();
   const Frame from =
       request.first() - (request.lead_in() ? request.first() % lecture->key_interval : 0);
-  auto reader = library_.open(request.lecture(), from, rendition);
+  const bool spared = request.spared_until() > from;
+  auto reader = spared ? nullptr : library_.open(request.lecture(), from, rendition);
   // Another thread may have replaced the recording since it was found.
   if (const auto opened = library_.find(request.lecture(), rendition);
       !opened || opened->recording != lecture->recording) {
@@ -384,23 +392,32 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request, Delivery&
   }
   const Work work = work_of_sending(*lecture, request.speed());
   const double rate = nominal_frames_per_second(request.speed());
-  edge.streams[request.stream()] = {.reader = std::move(reader),
-                                    .lecture_seconds = &seconds_by_lecture_[request.lecture()],
-                                    .millislots = millislots,
-                                    .work = work,
-                                    .nominal_rate = rate,
-                                    .rate = rate,
-                                    .anchor_position = static_cast<double>(request.first()),
-                                    .anchor_time = now,
-                                    .opened = now,
-                                    .turn = stats_.opened,
-                                    .first = request.first(),
-                                    .next = from,
-                                    .end = lecture->frames};
+  edge.streams[request.stream()] = {
+      .reader = std::move(reader),
+      .lecture_seconds = &seconds_by_lecture_[request.lecture()],
+      .millislots = millislots,
+      .work = work,
+      .nominal_rate = rate,
+      .rate = rate,
+      .anchor_position = static_cast<double>(request.first()),
+      .anchor_time = now,
+      .opened = now,
+      .turn = stats_.opened,
+      .first = request.first(),
+      .next = from,
+      .end = lecture->frames,
+      .group = {request.lecture(), static_cast<SpeedPercent>(request.speed()), rendition,
+                lecture->recording}};
   stats_.used_millislots += millislots;
   work_ += work;
-  debt_.add(work.bytes * ((request.first() - from) / rate + to_seconds(kLead)) +
-            Copies{*lecture}.key_frame_bytes());
+  if (spared) {
+    edge.streams[request.stream()].standby = {
+        .until = std::min(request.spared_until(), lecture->frames), .begun = true};
+    edge.standing_by += work;
+  } else {
+    debt_.add(work.bytes * ((request.first() - from) / rate + to_seconds(kLead)) +
+              Copies{*lecture}.key_frame_bytes());
+  }
   edge.work += work;
   if (request.for_victims()) {
     const auto added = static_cast<double>(millislots - std::min(millislots, kept_.millislots()));
@@ -413,18 +430,20 @@ void StreamServer::open(Time now, EdgeLink& edge, const Open& request, Delivery&
 
 void StreamServer::release(EdgeLink& edge, const Stream& stream) {
   edge.work -= stream.work;
+  if (stream.standby && stream.standby->begun) edge.standing_by -= stream.work;
   stats_.used_millislots -= stream.millislots;
   work_ -= stream.work;
   if (--stats_.streams == 0) work_ = {};  // Rounding errors end here.
 }
 
-void StreamServer::add_due_frames(Time now, StreamId id, Stream& stream, Duration most,
-                                  Shipment& shipment) {
+void StreamServer::add_due_frames(Time now, EdgeLink& edge, StreamId id, Stream& stream,
+                                  Duration most, Shipment& shipment) {
   const auto up_to = [&](double position) {
     return static_cast<Frame>(std::clamp<double>(std::ceil(position), stream.next, stream.end));
   };
   const auto rest = static_cast<int>(std::max<Duration>(next_turn() - now - 1us, 0s) / kTick);
   const double needed = std::min<double>(stream.position(now + kLead + rest * kTick), stream.end);
+  if (stream.standby && !stand_by(now, edge, id, stream, needed, shipment.delivery)) return;
   if (stream.next >= needed) stream.behind_since = kNever;
   if (stream.next >= needed || !stream.reader) return;
   // A run reaches to the stream's next turn. So streams that opened together never make a burst.

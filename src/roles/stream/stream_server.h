@@ -27,7 +27,8 @@ struct StreamServerStats {
   std::uint64_t edges = 0;
   std::uint64_t opened = 0;
   std::uint64_t refused = 0;
-  double stream_seconds = 0;  // Every frame sent, as the time it takes at its stream's rate.
+  double stream_seconds = 0;  // Every frame, as the time it takes at its stream's rate.
+  double memory_seconds = 0;  // Of those, the frames that an edge had, which were not sent.
   std::uint64_t frames = 0;
   std::uint64_t payload_bytes = 0;
   std::uint64_t message_bytes = 0;  // Payloads and everything round them, down to the link.
@@ -70,6 +71,14 @@ class StreamServer : public LinkHandler, public Actor {
   Time poll(Time now) override;
 
  private:
+  // While an edge feeds a stream from its memory.
+  struct Standby {
+    Frame until = 0;
+    bool begun = false;      // The stream has dropped its old reader.
+    bool confirmed = false;  // The edge knows that this server would send the same frames.
+    bool withdrawn = false;  // It would not, as of the last check.
+    Time next_check;
+  };
   struct Stream {
     double position(Time at) const { return anchor_position + rate * to_seconds(at - anchor_time); }
 
@@ -87,12 +96,15 @@ class StreamServer : public LinkHandler, public Actor {
     Frame next = 0;
     Frame end = 0;
     Time behind_since = kNever;  // Its reader has not had a frame that was due.
+    GroupKey group;
+    std::optional<Standby> standby;
   };
   struct EdgeLink {
     explicit EdgeLink(Room way) : way(std::move(way)) {}
 
     Room way;  // Judged apart, so that trouble on the way to one edge costs no other.
     Work work;
+    Work standing_by;  // Of that.
     std::uint64_t frames = 0;
     boost::container::flat_map<StreamId, Stream> streams;  // Each tick walks them all.
     StreamId first_in_turn = 0;  // The one that the link's queue had no room for.
@@ -133,7 +145,13 @@ class StreamServer : public LinkHandler, public Actor {
   void open(Time now, EdgeLink& edge, const stream_link::Open& request,
             stream_link::Delivery& answer);
   void release(EdgeLink& edge, const Stream& stream);
-  void add_due_frames(Time now, StreamId id, Stream& stream, Duration most, Shipment& shipment);
+  void add_due_frames(Time now, EdgeLink& edge, StreamId id, Stream& stream, Duration most,
+                      Shipment& shipment);
+  static void spare(Stream& stream, Frame until);
+  // Passes over the frames before `needed` that the edge has. True once there are none left.
+  bool stand_by(Time now, EdgeLink& edge, StreamId id, Stream& stream, double needed,
+                stream_link::Delivery& delivery);
+  bool holds(GroupKey group) const;
   // The part of a delivery that is the same for every edge.
   stream_link::Delivery describe(Time now) const;
   void ship(Time now, Edges::value_type& to, const stream_link::Delivery& description,

@@ -77,13 +77,13 @@ namespace convoy::load {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownNode, role, address, shard, zone)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lag, turns, reads, actions, worst)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerCounts, servers, servers_heard, streams,
-                                   top_lecture_streams, peak_streams, payload_bytes, message_bytes,
-                                   crossing_streams, crossing_bytes)
+                                   top_lecture_streams, memory_streams, peak_streams, payload_bytes,
+                                   message_bytes, crossing_streams, crossing_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, start_unix_micros, end, trace_rows, timeshift,
                                    top_lecture, part_count, parts, nodes, findings, servers, edges,
                                    last_hop_bytes, lag, threads, cpu, busiest_thread)
 
-constexpr const char* kFormat = "convoy-measurement-6";
+constexpr const char* kFormat = "convoy-measurement-7";
 
 void Measurement::add(const Measurement& other) {
   const auto run_of = [](const Measurement& m) {

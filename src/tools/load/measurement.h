@@ -14,6 +14,7 @@ struct ServerCounts {
   std::uint32_t servers_heard = 0;
   check::Series streams;              // Stream-microseconds.
   check::Series top_lecture_streams;  // Likewise.
+  check::Series memory_streams;       // Those of `streams` that edges fed from their memory.
   // Open at one reading. What is sent in a second can be more, as a new stream starts ahead.
   double peak_streams = 0;
   check::Series payload_bytes;

@@ -152,6 +152,9 @@ class ReportBuilder {
   Report span(Duration from, Duration to) const {
     Report report{{"from", to_seconds(from)}, {"to", to_seconds(to)}};
     report.update(usage(streams(), findings_.usage.playing, from, to));
+    const double origin = streams().sum(from, to) - run_.servers.memory_streams.sum(from, to);
+    report["origin_streams_per_playing_viewer"] =
+        counted_ ? ratio(origin, findings_.usage.playing.sum(from, to)) : Report();
     report["top_lecture"] = usage(top_streams(), top_playing_, from, to);
     report["top_lecture"]["lecture"] = run_.top_lecture;
     report["between_zones"] = between_zones(from, to);
@@ -254,7 +257,8 @@ class ReportBuilder {
                   {"stream_servers_heard", run_.servers.servers_heard}};
     if (!counted_) return report;
     const double servers = run_.servers.streams.sum(from_, to_) / kMicros;
-    const double bytes = run_.servers.payload_bytes.sum(from_, to_) / bytes_per_stream_second();
+    const double bytes = run_.servers.payload_bytes.sum(from_, to_) / bytes_per_stream_second() +
+                         run_.servers.memory_streams.sum(from_, to_) / kMicros;
     const double allowed = std::max(kCrossCheckTolerance * servers, 1.0);
     report["from_stream_servers"] = rounded(servers);
     report["from_bytes"] = rounded(bytes);

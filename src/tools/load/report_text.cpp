@@ -88,6 +88,12 @@ void print_streams(const Report& report, std::ostream& output) {
              report["streams_counted_by"].get<std::string>(), count(report["peak_streams"]),
              megabytes(report["bytes"]["stream_servers"]),
              megabytes(report["bytes"]["sent_by_edges"]), megabytes(report["bytes"]["last_hop"]));
+  const Report& origin = report["origin_streams_per_playing_viewer"];
+  if (!origin.is_null() && origin != report["streams_per_playing_viewer"]) {
+    fmt::print(output,
+               "Less those fed from the edges' memory: {} origin streams per playing viewer.\n",
+               percent(origin));
+  }
 }
 
 void print_zones(const Report& report, std::ostream& output) {

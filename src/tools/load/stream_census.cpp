@@ -19,12 +19,13 @@ std::optional<ServerSample> parse_sample(NodeRole role, Duration time,
         .crossing_stream_seconds = stats.value("stream_seconds_from_other_zones", 0.0),
         .crossing_bytes = stats.value("bytes_from_other_zones", 0.0)};
   }
-  return ServerSample{time,
-                      stats.at("streams"),
-                      stats.at("stream_seconds"),
-                      stats.at("lecture_stream_seconds"),
-                      stats.at("payload_bytes"),
-                      stats.at("message_bytes")};
+  return ServerSample{.time = time,
+                      .streams = stats.at("streams"),
+                      .stream_seconds = stats.at("stream_seconds"),
+                      .lecture_stream_seconds = stats.at("lecture_stream_seconds"),
+                      .payload_bytes = stats.at("payload_bytes"),
+                      .message_bytes = stats.at("message_bytes"),
+                      .memory_seconds = stats.value("memory_seconds", 0.0)};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }
@@ -38,6 +39,7 @@ void add_between(const ServerSample& before, const ServerSample& after, ServerCo
   };
   spread(counts.streams, &ServerSample::stream_seconds, 1e6);
   spread(counts.top_lecture_streams, &ServerSample::lecture_stream_seconds, 1e6);
+  spread(counts.memory_streams, &ServerSample::memory_seconds, 1e6);
   spread(counts.payload_bytes, &ServerSample::payload_bytes, 1);
   spread(counts.message_bytes, &ServerSample::message_bytes, 1);
   spread(counts.crossing_streams, &ServerSample::crossing_stream_seconds, 1e6);

@@ -16,6 +16,7 @@ struct ServerSample {
   double message_bytes = 0;
   double crossing_stream_seconds = 0;
   double crossing_bytes = 0;
+  double memory_seconds = 0;
 };
 
 // Shares out what was sent between two readings of one server, which may have restarted.

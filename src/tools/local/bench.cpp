@@ -51,6 +51,7 @@ void lay_out(LocalCluster& cluster, const BenchOptions& options, const Sizing& s
     config.library.folder = absolute(options.settings.library.folder);
   }
   config.edge = options.settings.edge;
+  config.edge.memory_gib = options.edge_memory_gb * 1e9 / (1 << 30) / sizing.shape.edges;
   config.multicast = options.settings.multicast;
   config.edge.capacity = sizing.edge_capacity;
   config.edge.threads = config.edge.threads.value_or(sizing.edge_threads);

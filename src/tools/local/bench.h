@@ -11,8 +11,9 @@ namespace convoy::local {
 struct BenchOptions {
   std::string trace_file;
   Duration until = Duration::max();
-  Demand demand;    // Its viewers come from the trace.
-  Config settings;  // Its [library] and [edge] sections.
+  Demand demand;              // Its viewers come from the trace.
+  Config settings;            // Its [library] and [edge] sections.
+  double edge_memory_gb = 0;  // The edges share it equally.
   bool tls = false;
   load::LoadOptions load;
   load::ReportOptions report;

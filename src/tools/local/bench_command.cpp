@@ -28,6 +28,9 @@ void add_cluster_options(CLI::App& app, BenchOptions& options) {
   app.add_option("--edge-threads", options.settings.edge.threads,
                  "Default: the edges share half of the cores")
       ->check(CLI::Range(1, 256));
+  app.add_option("--edge-memory", options.edge_memory_gb,
+                 "Gigabytes of memory for frames, which the edges share equally")
+      ->check(CLI::Range(0.0, 4000.0));
   app.add_option("--stream-servers", options.demand.stream_servers, "Default: to fit the trace")
       ->check(CLI::Range(1, 2000));
   app.add_flag("--tls", options.tls, "Serves viewers over TLS");

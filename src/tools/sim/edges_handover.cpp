@@ -154,6 +154,7 @@ void Edges::move(Time now, Stream& stream, Group& to) {
     to.meter.add(kConnections, 1);
   }
   stream.group = &to;
+  open_in_memory(now, stream);
   // An edge's notice to the viewers, and then the time for which the new edge leaves it unsteered.
   stream.rejoins_plan = now + kHandoverNotice + kSettlingTime;
 }

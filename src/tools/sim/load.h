@@ -10,6 +10,7 @@ namespace convoy::sim {
 struct Load {
   double slots = 0;
   Work stream_servers;
+  Work origin;  // What is left of that beside the edges' memory.
   Work edges;
   Work booked;  // On the edges, which also keep a place for each viewer who is on no stream.
 
@@ -23,7 +24,7 @@ struct Load {
   // Keeps the larger of each figure.
   void raise_to(const Load& other) {
     slots = std::max(slots, other.slots);
-    for (const auto role : {&Load::stream_servers, &Load::edges, &Load::booked}) {
+    for (const auto role : {&Load::stream_servers, &Load::origin, &Load::edges, &Load::booked}) {
       (this->*role).processor = std::max((this->*role).processor, (other.*role).processor);
       (this->*role).bytes = std::max((this->*role).bytes, (other.*role).bytes);
     }

@@ -9,6 +9,7 @@ namespace convoy::sim {
 
 enum Quantity : std::uint8_t {
   kStreamSeconds,
+  kMemorySeconds,  // Of those, fed from an edge's memory.
   kPlayingSeconds,
   kLastHopSeconds,
   kUnwatchedSeconds,   // Of the last hop: received, then skipped or thrown away.

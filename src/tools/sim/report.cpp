@@ -27,6 +27,8 @@ std::vector<Line> lines_of(const Figures& figures, Duration span) {
        ratio(t[kStreamSeconds], playing)},
       {"floor_per_playing_viewer", "  the floor for any planner", true,
        ratio(figures.floor_stream_seconds, playing)},
+      {"origin_streams_per_playing_viewer", "  less those fed from edges' memory", true,
+       ratio(t[kStreamSeconds] - t[kMemorySeconds], playing)},
       {"last_hop_per_playing_viewer", "Last hop per playing viewer", true,
        ratio(t[kLastHopSeconds], playing)},
       {"unwatched_share_of_last_hop", "  never watched", true,
@@ -69,6 +71,7 @@ Json to_json(const Report& report, const Options& options) {
             {"slowing_percent", budget.slowest({}) * 100},
             {"buffer", to_seconds(options.buffer)},
             {"edges", options.edges},
+            {"edge_memory_gb", options.edge_memory_gb},
             {"from", to_seconds(report.from)},
             {"to", to_seconds(report.to)}};
   add_lines(json, report.cluster, report.to - report.from);

@@ -150,6 +150,9 @@ Command::Action define(CLI::App& app) {
                  "The rooms that the edges measure, in turn, as in 9000,17000")
       ->delimiter(',')
       ->check(CLI::PositiveNumber);
+  app.add_option("--edge-memory", options.edge_memory_gb,
+                 "Gigabytes of memory for frames, which the edges share equally")
+      ->check(CLI::Range(0.0, 1e5));
   add_time(app, "--lose-edge", options.lose_edge, "The busiest edge fails at this second",
            kLongestRun);
   add_zones(app, options);

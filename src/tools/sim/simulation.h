@@ -28,6 +28,7 @@ struct Options {
   std::optional<std::uint32_t> edge_capacity;
   // The rooms that the edges measure, in turn. With them, there is no capacity by default.
   std::vector<std::uint32_t> edge_rooms;
+  double edge_memory_gb = 0;          // The edges share it equally.
   std::optional<Duration> lose_edge;  // When the busiest edge fails,
   bool with_its_zone = false;         // and whether all of its zone does.
   Zones zones;

@@ -36,6 +36,11 @@ void SourcePool::open(Time now, StreamId stream, const Request& request) {
   source.request = request;
   source.next =
       request.first - (request.lead_in ? request.first % request.lecture.key_interval : 0);
+  if (memory_) {
+    source.memory =
+        std::make_unique<FrameMemory::Cursor>(memory_->open(request.group, request.lecture));
+    source.memory->claim(source.next, request.first);
+  }
   opening_.insert(stream);
   if (request.demand == Demand::kOwed && links_.short_for_victims(now)) {
     const auto viewers = static_cast<int>(std::max<std::size_t>(request.viewers, 1));
@@ -51,6 +56,7 @@ void SourcePool::pace(StreamId stream, const Schedule& schedule) {
   if (found == sources_.end()) return;
   found->second->schedule = schedule;
   owe_pace(stream, *found->second);
+  plan_feeding(stream, *found->second);
 }
 
 void SourcePool::owe_pace(StreamId stream, Source& source) {
@@ -78,6 +84,12 @@ void SourcePool::describe(EdgeStats& stats) const {
   stats.streams_from_other_zones = links_.streams_from_other_zones();
   stats.stream_seconds_from_other_zones = seconds_from_other_zones_;
   stats.bytes_from_other_zones = bytes_from_other_zones_;
+  if (!memory_) return;
+  stats.memory_bytes = memory_->used_bytes();
+  stats.bytes_from_memory = bytes_from_memory_;
+  stats.streams_from_memory = std::ranges::count_if(sources_, [](const auto& entry) {
+    return entry.second->started() && entry.second->lacks() > entry.second->next;
+  });
 }
 
 void SourcePool::close_tap(Tap& tap) {
@@ -154,6 +166,7 @@ Open& SourcePool::ask(Time now, StreamId stream, Source& source, ServerLinks::Se
   open.set_recording(request.lecture.recording);
   open.set_first(std::max(source.next, request.first));
   open.set_lead_in(source.next < request.first);
+  if (source.lacks() > source.next) open.set_spared_until(source.lacks());
   open.set_can_wait(request.can_wait && !source.started());
   open.set_for_victims(request.victims != Victims::kNone && !source.started());
   if (demand == Demand::kNew) {
@@ -176,9 +189,10 @@ Time SourcePool::poll(Time now) {
       if (opening_.contains(stream)) tend_opening(now, stream);
     }
   }
+  feed_due(now);
   if (links_.room_at_home()) next_homecoming_ = now + kCalmBeforeHomecoming;
   const Time next = links_.poll(now);
-  return std::min(next, next_opening_round_);
+  return std::min({next, next_opening_round_, feedings_.next()});
 }
 
 void SourcePool::tend_opening(Time now, StreamId stream) {
@@ -222,6 +236,7 @@ void SourcePool::on_delivery(Time now, ServerLinks::Server& server, const Delive
     take_refusal(now, tap, /*lacking=*/std::ranges::count(delivery.starving(), tap) != 0);
   prefetch_for(runs);
   for (const RunOfSlices& run : runs) take_run(now, run);
+  for (const StreamId tap : delivery.standing_by()) take_run(now, {tap});
   for (const StreamId tap : delivery.starving()) take_starving(now, tap);
   if (delivery.shed_share() > 0) relieve(now, server, std::min(delivery.shed_share(), 1.0));
 }
@@ -321,7 +336,7 @@ void SourcePool::take_run(Time now, const RunOfSlices& run) {
   if (found == stream_of_tap_.end()) return;
   const StreamId stream = found->second;
   Source& source = *sources_.at(stream);
-  if (run.first > source.next) return;
+  if (run.first > source.lacks()) return;
   if (run.stream == source.trial.id) {
     adopt_trial(now, stream, source);
     source.starved_on.clear();
@@ -332,6 +347,7 @@ void SourcePool::take_run(Time now, const RunOfSlices& run) {
   }
   source.starving_since = kNever;
   const bool had_started = source.started();
+  feed_until(now, stream, source, run.first);
   const std::uint64_t end = std::min<std::uint64_t>(std::uint64_t{run.first} + run.payloads.size(),
                                                     source.request.lecture.frames);
   if (source.next < end) {
@@ -341,8 +357,14 @@ void SourcePool::take_run(Time now, const RunOfSlices& run) {
           payloads.size() / nominal_frames_per_second(source.request.group.speed);
       for (const Slice& payload : payloads) bytes_from_other_zones_ += payload.size();
     }
+    if (source.memory) source.memory->offer(now, source.next, payloads);
     listener_.on_frames(now, stream, std::exchange(source.next, end), payloads);
   }
+  if (source.memory) feed(now, stream, source);
+  end_frames(now, stream, source, had_started);
+}
+
+void SourcePool::end_frames(Time now, StreamId stream, Source& source, bool had_started) {
   if (!source.started()) return;
   if (!had_started) {
     opening_.erase(stream);

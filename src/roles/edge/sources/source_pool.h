@@ -5,16 +5,21 @@
 #include <span>
 
 #include "protocol/stream_link/kept_slots.h"
+#include "roles/edge/deadlines.h"
 #include "roles/edge/denial.h"
 #include "roles/edge/figures/edge_stats.h"
 #include "roles/edge/sources/server_links.h"
 #include "roles/edge/streams/schedule.h"
+#include "roles/frame_memory/frame_memory.h"
 
 namespace convoy {
 
 // Gives each of the edge's streams a source: finds a slot, passes on rate orders, and moves the
 // source with no gap off a server that drains, cannot read the lecture, or is needlessly in another
 // zone. Never calls its listener from open, pace or close.
+//
+// With a memory, it feeds a stream from that wherever it can. The stream's server then stands by:
+// it keeps the slot, vouches for the recording, and sends again where the memory ends.
 class SourcePool : ServerLinks::Listener {
  public:
   class Listener {
@@ -51,11 +56,23 @@ class SourcePool : ServerLinks::Listener {
     Victims victims = Victims::kNone;
   };
 
+  struct Waiter {
+    GroupKey group;
+    const LectureInfo* lecture = nullptr;
+    Want want;
+  };
+
   SourcePool(Network& network, const EdgeDirectory& directory, const Library& library,
              Random& random, Listener& listener)
       : network_(network),
         links_(network, directory, library, random, *this),
         listener_(listener) {}
+
+  // Before the first stream is opened.
+  void use_memory(std::uint64_t bytes);
+  // The memory should then hear of the viewers who wait for a stream.
+  bool wants_waiters(Time now) const { return now >= next_memory_round_; }
+  void foresee(Time now, std::span<const Waiter> waiters);
 
   void open(Time now, StreamId stream, const Request& request);
   void pace(StreamId stream, const Schedule& schedule);
@@ -104,8 +121,13 @@ class SourcePool : ServerLinks::Listener {
     bool pace_owed = false;
     bool stuck = false;        // A server could not read it when it was to move.
     bool met_no_room = false;  // While it was opening, no server was left to ask.
+    std::unique_ptr<FrameMemory::Cursor> memory;
+    Time next_feeding = kNever;
 
     bool started() const { return next > request.first; }
+    // The first frame that a server must send.
+    Frame lacks() const { return memory ? std::max(next, memory->claimed_until()) : next; }
+    double position(Time now) const { return schedule ? schedule->position(now) : request.first; }
   };
 
   void on_delivery(Time now, ServerLinks::Server& server, const stream_link::Delivery& delivery,
@@ -120,6 +142,13 @@ class SourcePool : ServerLinks::Listener {
   void take_refusal(Time now, StreamId tap, bool lacking);
   void prefetch_for(std::span<const stream_link::RunOfSlices> runs);
   void take_run(Time now, const stream_link::RunOfSlices& run);
+  // After frames have gone to the listener, which may close the stream.
+  void end_frames(Time now, StreamId stream, Source& source, bool had_started);
+  void feed_until(Time now, StreamId stream, Source& source, Frame end);
+  // Claims what the memory has next, and passes on what is due of that.
+  void feed(Time now, StreamId stream, Source& source);
+  void plan_feeding(StreamId stream, Source& source);
+  void feed_due(Time now);
   static void note_starved(Source& source, const Tap& tap);
   void take_starving(Time now, StreamId tap);
   void adopt_trial(Time now, StreamId stream, Source& source);
@@ -137,6 +166,11 @@ class SourcePool : ServerLinks::Listener {
   const Network& network_;
   ServerLinks links_;
   Listener& listener_;
+  std::optional<FrameMemory> memory_;
+  Time next_memory_round_ = kNever;
+  Deadlines<StreamId> feedings_;
+  std::vector<Slice> remembered_;  // Reused, to keep its room.
+  std::uint64_t bytes_from_memory_ = 0;
   boost::unordered_flat_map<StreamId, std::unique_ptr<Source>> sources_;
   boost::unordered_flat_map<StreamId, StreamId> stream_of_tap_;
   std::vector<StreamId> owed_paces_;

@@ -48,7 +48,9 @@ Connections::Connections(Network& network, PositionStore& store, EdgeDirectory& 
       most_connections_(settings.most_connections),
       admission_(network, directory, settings, table_, stats_),
       shedding_(network, directory, viewers_, admission_, table_, plays_, handovers_, sender_,
-                random_) {}
+                random_) {
+  table_.sources().use_memory(settings.memory_bytes);
+}
 
 EdgeStats Connections::stats() const {
   EdgeStats stats = stats_;

@@ -371,6 +371,19 @@ void Plays::count_promises(Time now) {
   table_.sources().set_promised(sum);
 }
 
+void Plays::name_waiters(Time now) {
+  std::vector<SourcePool::Waiter> waiters;
+  waiters.reserve(parked_.size());
+  for (const auto& [spot, parked] : parked_) {
+    waiters.push_back(
+        {spot.group,
+         &parked.viewer->lecture,
+         {static_cast<double>(spot.frame), nominal_frames_per_second(spot.group.speed),
+          std::max(parked.viewer->patience.until_ - now, 1us)}});
+  }
+  table_.sources().foresee(now, waiters);
+}
+
 void Plays::on_running(Time now, SharedStream& stream) {
   const std::vector<Viewer*> applicants = stream.take_applicants();
   Frame first = stream.next();
@@ -454,6 +467,7 @@ void Plays::poll(Time now) {
     next_count_ = now + kCountEvery;
     count_promises(now);
   }
+  if (table_.sources().wants_waiters(now)) name_waiters(now);
   if (now >= next_tidy_) {
     next_tidy_ = now + 1s;
     booked_millislots_ = 0;

@@ -83,6 +83,7 @@ class Plays {
   void look_again(Time now, Viewer& viewer);
   // What the parked viewers will need when their video runs out.
   void count_promises(Time now);
+  void name_waiters(Time now);
   // A booking needs no further slot, or there are plenty.
   bool can_promise(Time now, const Viewer& viewer);
   // A promised stream begins here, or near enough to pass in time.

@@ -1,0 +1,1 @@
+convoy_library(frame_memory convoy_core)
