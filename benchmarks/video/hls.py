@@ -89,6 +89,10 @@ def watch(folder: Path, port: int, viewers: int, start: float, cores: list[int])
 def prepare(folder: Path) -> None:
     for segment in range(SEGMENTS):
         (folder / f"{segment}.ts").write_bytes(os.urandom(SEGMENT_SECONDS * BYTES_A_SECOND))
+    make_certificate(folder)
+
+
+def make_certificate(folder: Path) -> None:
     subprocess.run(
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout tls.key "
         "-out tls.crt -subj /CN=peer -addext subjectAltName=IP:127.0.0.1".split(),

@@ -8,8 +8,8 @@ namespace {
 
 constexpr std::uint32_t kShards = 32;
 
-void expect_a_good_run(std::uint32_t seed, Weather weather) {
-  const RunResult result = run_seed(seed, weather);
+void expect_a_good_run(std::uint32_t seed, Weather weather, std::uint64_t memory_bytes = 0) {
+  const RunResult result = run_seed(seed, weather, memory_bytes);
   EXPECT_GT(result.frames_shown, 0);
   EXPECT_TRUE(result.problems.empty()) << fmt::format(
       "Replay: CONVOY_FIRST_SEED={} CONVOY_SEEDS=1 simulation_test --gtest_filter='*Seeds.*'\n"
@@ -27,6 +27,19 @@ TEST_P(Seeds, KeepThePromises) {
     fmt::print("seed {}\n", seed);
     std::fflush(stdout);
     for (const Weather weather : weathers_of(seed)) expect_a_good_run(seed, weather);
+  }
+}
+
+// By turns, it holds a quarter of a minute, a minute and a half, and all that passes.
+TEST_P(Seeds, KeepThePromisesWithMemory) {
+  constexpr std::array<std::uint64_t, 3> kSizes{3'000'000, 17'000'000, 1'000'000'000};
+  const auto [first, count] = seeds_to_run(/*one_in=*/8);
+  for (std::uint32_t index = GetParam(); index < count; index += kShards) {
+    const std::uint32_t seed = first + index;
+    fmt::print("seed {}\n", seed);
+    std::fflush(stdout);
+    for (const Weather weather : weathers_of(seed))
+      expect_a_good_run(seed, weather, kSizes[seed % kSizes.size()]);
   }
 }
 

@@ -23,6 +23,8 @@ export interface Moment extends Counts {
   viewers: number;
   receiving: number;
   streams: number;
+  /** Those of the streams that no edge feeds from its memory. */
+  origin_streams?: number;
   /** Those receiving whose frames were later than the rate's margin, in the last 10 s. */
   held_up?: number;
   unheard_edges: number;

@@ -20,6 +20,10 @@ export function showHistory(moments: Moment[], now: Moment): void {
   find("#receiving").textContent = count(now.receiving);
   find("#streams").textContent = count(now.streams);
   find("#fraction").textContent = share(now.streams, now.receiving);
+  find("#origin-streams").textContent = count(now.origin_streams ?? now.streams);
+  find("#with-memory").hidden = !history.some(
+    ({ streams, origin_streams = streams }) => origin_streams < streams,
+  );
   const highest = Math.max(5, ...history.flatMap((moment) => [moment.receiving, moment.streams]));
   const plot = new Plot(find("#history"), {
     seconds: Math.max(60, now.time - (history[0] ?? now).time),

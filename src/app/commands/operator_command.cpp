@@ -82,6 +82,11 @@ void print_status(const json& status) {
   if (totals.value("complete", true)) {
     fmt::print("{} viewers connected, {} receiving, on {} streams\n", text(totals.at("viewers")),
                text(totals.at("receiving")), text(totals.at("streams")));
+    if (const json origin = totals.value("origin_streams", totals.at("streams"));
+        origin != totals.at("streams")) {
+      fmt::print("{} of those come from stream servers, and the rest from edges' memory\n",
+                 text(origin));
+    }
   } else {
     fmt::print("Viewers cannot be counted until every edge has reported\n");
   }

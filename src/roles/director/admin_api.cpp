@@ -53,6 +53,7 @@ json describe_moment(const Monitor::Moment& moment) {
               {"viewers", moment.viewers},
               {"receiving", moment.receiving},
               {"streams", moment.streams},
+              {"origin_streams", moment.origin_streams},
               {"unheard_edges", moment.unheard_edges},
               {"held_up", moment.held_up},
               {"complete", moment.complete}};

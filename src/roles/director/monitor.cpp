@@ -73,6 +73,7 @@ void Monitor::count(const NodeName& edge, const Indicators& totals) {
 void Monitor::record_moment(Duration clock, const Census& census, std::size_t unheard_edges) {
   Sum viewers;
   std::uint64_t held_up = 0;
+  std::uint64_t from_memory = 0;
   Flow all;
   std::map<GroupKey, Flow> flows;
   for (const bool current : {true, false}) {
@@ -80,6 +81,7 @@ void Monitor::record_moment(Duration clock, const Census& census, std::size_t un
       const std::uint32_t used = report->load.used;
       viewers.add(used, current ? std::min(report->arrivals.receiving, used) : used);
       held_up += report->load.held_up;
+      from_memory += report->load.from_memory;
       all.add(*report, current);
       for (const GroupLoad& load : report->groups) flows[load.group].add(load, current);
     }
@@ -92,10 +94,12 @@ void Monitor::record_moment(Duration clock, const Census& census, std::size_t un
   }
   const Moment last = moments_.empty() ? Moment{} : moments_.back();
   const std::uint64_t receiving = all.receiving.nearest_to(last.receiving);
+  const std::uint64_t streams = all.streams.nearest_to(last.streams);
   moments_.push_back({.clock = clock,
                       .viewers = viewers.nearest_to(last.viewers),
                       .receiving = receiving,
-                      .streams = all.streams.nearest_to(last.streams),
+                      .streams = streams,
+                      .origin_streams = streams - std::min(from_memory, streams),
                       .held_up = std::min(held_up, receiving),
                       .unheard_edges = unheard_edges,
                       .complete = census.complete,

@@ -17,7 +17,8 @@ class Monitor {
     std::uint64_t viewers = 0;
     std::uint64_t receiving = 0;
     std::uint64_t streams = 0;
-    std::uint64_t held_up = 0;  // Of those receiving. See NodeLoad.
+    std::uint64_t origin_streams = 0;  // Those that no edge feeds from its memory.
+    std::uint64_t held_up = 0;         // Of those receiving. See NodeLoad.
     std::size_t unheard_edges = 0;
     bool complete = false;  // Every edge that is alive has reported lately.
     Indicators indicators;  // Counted since this director took over.

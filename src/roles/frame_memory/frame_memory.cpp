@@ -153,6 +153,11 @@ void FrameMemory::end_round(Time now) {
     if ((video->number + rounds_) % kRoundsForASweep != 0) continue;
     for (auto& [first, block] : video->blocks) file(*block, rank_of(now, *video, first));
   }
+  for (const auto& [video, first] : fresh_) {
+    const auto found = video->blocks.find(first);
+    if (found != video->blocks.end()) file(*found->second, rank_of(now, *video, first));
+  }
+  fresh_.clear();
   while (!ranks_[kInUse].empty()) {
     Block& block = ranks_[kInUse].front();
     file(block, rank_of(now, *block.video, block.first));
@@ -190,6 +195,7 @@ FrameMemory::Block* FrameMemory::enlarge(Time now, Video& video, Frame first, st
     block->video = &video;
     block->first = first;
     file(*block, rank);
+    fresh_.emplace_back(&video, first);
   }
   block->bytes += bytes;
   used_bytes_ += bytes;

@@ -29,6 +29,8 @@ class FrameMemory {
   static constexpr Duration kNotice = 3s;
   // It claims none if that would give its server less time than this.
   static constexpr Duration kLeastNotice = 2s;
+  // A younger stream is left out of a round. It may be one of a run of seeks.
+  static constexpr Duration kYoungest = 2s;
   static constexpr Frame kBlockFrames = 64;
 
   // One stream's way through one recording. It must not outlive the memory.
@@ -109,6 +111,8 @@ class FrameMemory {
   boost::unordered_flat_map<Key, std::shared_ptr<Video>> videos_;
   // Declared after the blocks' owners, so that it lets go of them first.
   std::array<boost::intrusive::list<Block>, 256> ranks_;
+  // Blocks made since the last round, perhaps for somebody who had left by then.
+  std::vector<std::pair<Video*, Frame>> fresh_;
   Rank highest_ = 0;  // No block ranks above it.
   std::uint32_t videos_made_ = 0;
   std::uint32_t rounds_ = 0;

@@ -30,7 +30,7 @@ void Edges::step_memories(Time now) {
 
   for (EdgeIndex edge = 0; edge < directory_.edges(); ++edge) memories_->of(edge).begin_round();
   for (const Stream& stream : streams_) {
-    if (stream.group == nullptr) continue;
+    if (stream.group == nullptr || now - stream.opened < FrameMemory::kYoungest) continue;
     memories_->add_want(stream.id, {stream.position_at(now), stream.group->frame_rate});
   }
   for (const Socket& socket : sockets_) {

@@ -56,6 +56,7 @@ ClusterNeeds needs_of(const Trace& trace, const Report& report, const Options& o
       .shards = load::shards_for(viewers),
       .last_hop_mbit_s = mbit_s(peak.edges),
       .stream_servers_mbit_s = mbit_s(peak.stream_servers),
+      .origin_mbit_s = mbit_s(peak.origin),
       .full_server_mbit_s = full_servers > 0 ? mbit_s(peak.stream_servers) / full_servers : 0};
   needs.server_link_mbit_s = std::ceil(needs.full_server_mbit_s / kUsableLink);
   add_disks(needs, trace, options);

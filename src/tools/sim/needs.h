@@ -21,6 +21,7 @@ struct ClusterNeeds {
   std::size_t shards = 0;
   double last_hop_mbit_s = 0;        // At the peak, from all edges.
   double stream_servers_mbit_s = 0;  // Likewise.
+  double origin_mbit_s = 0;          // What the edges' memory leaves of that.
   double full_server_mbit_s = 0;
   double server_link_mbit_s = 0;  // The link on which a server admits that much.
   double library_gb = 0;          // The renditions that the trace plays.

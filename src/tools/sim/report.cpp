@@ -155,6 +155,7 @@ Json to_json(const ClusterNeeds& needs) {
           {"shards", needs.shards},
           {"last_hop_mbit_s", needs.last_hop_mbit_s},
           {"stream_servers_mbit_s", needs.stream_servers_mbit_s},
+          {"origin_mbit_s", needs.origin_mbit_s},
           {"full_server_mbit_s", needs.full_server_mbit_s},
           {"server_link_mbit_s", needs.server_link_mbit_s},
           {"library_gb", needs.library_gb},
@@ -162,17 +163,23 @@ Json to_json(const ClusterNeeds& needs) {
 }
 
 std::string to_table(const ClusterNeeds& needs, const Machines& machines) {
+  const std::string with_memory =
+      needs.origin_mbit_s < needs.stream_servers_mbit_s
+          ? fmt::format("{:24}The edges' memory leaves {:.1f} Gbit/s of that\n", "",
+                        needs.origin_mbit_s / 1000)
+          : "";
   return fmt::format(
       "\nA cluster for the peak of {} viewers, with its reserve and a fifth to spare:\n\n"
       "Edges           {:>6}, each with {:g} cores and {:g} Mbit/s. They send {:.1f} Gbit/s in "
       "all\n"
       "Stream servers  {:>6}, each with {} slots and {:.0f} Mbit/s. They send {:.1f} Gbit/s in "
       "all\n"
-      "Store shards    {:>6}, each of five replicas. The trace adds up to {:.0f} MB to a replica\n"
+      "{}Store shards    {:>6}, each of five replicas. The trace adds up to {:.0f} MB to a "
+      "replica\n"
       "Library         {:>6.0f} GB, for the video that the trace plays\n",
       needs.viewers, needs.edges, machines.edge_cores, machines.edge_mbit_s,
       needs.last_hop_mbit_s / 1000, needs.stream_servers, machines.server_slots,
-      needs.server_link_mbit_s, needs.stream_servers_mbit_s / 1000, needs.shards,
+      needs.server_link_mbit_s, needs.stream_servers_mbit_s / 1000, with_memory, needs.shards,
       std::ceil(needs.positions_gb * 1000), std::ceil(needs.library_gb));
 }
 

@@ -187,10 +187,11 @@ std::vector<Weather> weathers_of(std::uint32_t seed) {
   return {digit < 9 ? Weather::kDisaster : Weather::kStoreStorm};
 }
 
-RunResult run_seed(std::uint32_t seed, Weather weather) {
+RunResult run_seed(std::uint32_t seed, Weather weather, std::uint64_t memory_bytes) {
   Random random(seed);
   const int viewers = any_of(random, {12, 24, 48});
-  const Shape shape = draw_shape(random, weather, viewers + 8);
+  Shape shape = draw_shape(random, weather, viewers + 8);
+  shape.edge.memory_bytes = memory_bytes;
   Simulation simulation(random(), shape);
   std::vector audiences = {
       simulation.add(restless(random, shape, "a", viewers / 2, 0s, kAudienceLeaves)),

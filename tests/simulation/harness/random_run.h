@@ -25,7 +25,7 @@ struct SeedRange {
 SeedRange seeds_to_run(std::uint32_t one_in = 1);
 
 // The seed decides the cluster's size and settings, the viewers and each fault.
-RunResult run_seed(std::uint32_t seed, Weather weather);
+RunResult run_seed(std::uint32_t seed, Weather weather, std::uint64_t memory_bytes = 0);
 // Those that the seed is run in.
 std::vector<Weather> weathers_of(std::uint32_t seed);
 

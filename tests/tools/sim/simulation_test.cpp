@@ -42,6 +42,32 @@ TEST(Simulation, CountsTwoStreamsUntilTheyMerge) {
   EXPECT_NEAR(totals[kWrites], 198 * 25, 1e-2);
 }
 
+TEST(Simulation, MemoryLeavesTheStreamsAsTheyAreAndSparesTheServersMoreAsItGrows) {
+  const Trace trace = make_workload({.name = "release-night", .scale = 0.01, .until = 900s});
+  Options options{.from = 600s, .to = 900s, .edges = 2};
+  const Totals without = simulate(trace, options).cluster.totals;
+  EXPECT_EQ(without[kMemorySeconds], 0);
+  double spared = 0;
+  for (const double gigabytes : {0.5, 5.0}) {
+    options.edge_memory_gb = gigabytes;
+    const Totals totals = simulate(trace, options).cluster.totals;
+    EXPECT_EQ(totals[kStreamSeconds], without[kStreamSeconds]);
+    EXPECT_GT(totals[kMemorySeconds], spared + 0.05 * totals[kStreamSeconds]);
+    spared = totals[kMemorySeconds];
+  }
+}
+
+TEST(Simulation, AFollowerIsFedFromMemoryIfTheGapFits) {
+  std::istringstream text("time,student,action,lecture,value\n0,a,play,1,400\n0,b,play,1,0\n");
+  const Trace trace = read_trace(text);
+  Options options = options_for("none", 0s, 500s, 1500s);
+  // 400 s of video are 75 MB.
+  options.edge_memory_gb = 0.08;
+  EXPECT_NEAR(simulate(trace, options).cluster.totals[kMemorySeconds], 1000, 5);
+  options.edge_memory_gb = 0.04;
+  EXPECT_NEAR(simulate(trace, options).cluster.totals[kMemorySeconds], 500, 130);
+}
+
 TEST(Simulation, OtherLecturesAndOtherSpeedsNeverMerge) {
   const Totals totals =
       replay("0,a,play,1,0\n0,b,play,2,0\n1,c,play,1,0\n1,c,speed,1,1.25\n", 0s, 100s);

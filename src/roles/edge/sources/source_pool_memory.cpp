@@ -28,8 +28,10 @@ void SourcePool::foresee(Time now, std::span<const Waiter> waiters) {
   FrameMemory& memory = memory_.value();
   memory.begin_round();
   for (const auto& [stream, source] : sources_) {
-    memory.add(*source->memory,
-               {source->position(now), nominal_frames_per_second(source->request.group.speed)});
+    const SpeedPercent speed = source->request.group.speed;
+    const double position = source->position(now);
+    if (position >= source->request.first + frames_in(FrameMemory::kYoungest, speed))
+      memory.add(*source->memory, {position, nominal_frames_per_second(speed)});
   }
   for (const Waiter& waiter : waiters) memory.add(waiter.group, *waiter.lecture, waiter.want);
   memory.end_round(now);

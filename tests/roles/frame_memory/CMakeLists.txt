@@ -1,0 +1,1 @@
+convoy_test(frame_memory convoy_frame_memory)
