@@ -33,7 +33,9 @@ SECONDS_AHEAD = 30
 REQUESTS_AT_ONCE = 200
 # nginx keeps a key in 128 bytes, and needs a few pages for itself.
 KEYS_A_PAGE, PAGE_BYTES, OWN_PAGES = 32, 4096, 4
+# A full table makes it evict at once, and complain.
 UPSTREAM = """
+  error_log stderr emerg;
   upstream origin {{ server 127.0.0.1:{port}; keepalive 4; keepalive_requests 100000000; }}
   proxy_cache_path {folder} keys_zone=segments:{zone} use_temp_path=off inactive=1d;
 """

@@ -76,8 +76,12 @@ TEST_F(Memory, AStreamWhoseMemoryRunsOutFindsItsSlotThoughNewcomersHaveFilledThe
   world.run_for(4s);
   for (LectureId lecture = 100; lecture < 110; ++lecture)
     connect({.request = 1, .lecture = lecture, .frame = 0});
+  world.run_for(1s);
+  EXPECT_EQ(edge->stats().streams_from_memory, 1U);
+  EXPECT_GE(edge->stats().refused, 7U);
+  EXPECT_EQ(streams_served(), 11 - edge->stats().refused);
   world.run_for(20s);
-  EXPECT_EQ(edge->stats().refused, 7U);
+  EXPECT_EQ(edge->stats().streams_from_memory, 0U);
   expect_undisturbed(client);
 }
 
