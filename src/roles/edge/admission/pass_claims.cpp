@@ -24,8 +24,8 @@ void PassClaims::on_admitted(Time from, Viewer& viewer, const Viewer::Request& r
   claim.due_ = std::min(claim.due_, from + kTimeToChoose);
 }
 
-void PassClaims::begin_round(Time now, bool reserve_in_use) {
-  reserve_in_use_ = reserve_in_use;
+bool PassClaims::begin_round(Time now, bool reserve_in_use) {
+  const bool was_in_use = std::exchange(reserve_in_use_, reserve_in_use);
   can_claim_ = true;
   heard_.clear();
   for (const PassClaim& claim : directory_.take_claims(now)) {
@@ -34,11 +34,16 @@ void PassClaims::begin_round(Time now, bool reserve_in_use) {
   }
   std::erase_if(losses_,
                 [now](const auto& entry) { return now - entry.second.last > Pass::kLifetime; });
+  return !heard_.empty() || (reserve_in_use && !was_in_use);
+}
+
+bool PassClaims::has_claim_to_make(const Viewer& viewer) const {
+  return (reserve_in_use_ || viewer.claim.contested_) && viewer.claim.due_ != kNever;
 }
 
 bool PassClaims::keeps_pass(Time now, Viewer& viewer) {
   Viewer::Claim& claim = viewer.claim;
-  const bool due = can_claim_ && (reserve_in_use_ || claim.contested_) && now >= claim.due_ &&
+  const bool due = can_claim_ && has_claim_to_make(viewer) && now >= claim.due_ &&
                    (!claim.told_directly_ || directory_.has_director());
   if ((!due && heard_.empty()) || !viewer.place.has_pass()) return true;
   const PassClaim own{Entitlements::pass_id(viewer), claim.request_, claim.admitted_, viewer.round};

@@ -17,8 +17,11 @@ class PassClaims {
 
   // `from` is when the viewer's frames or wait begin. Another edge may rightly feed them till then.
   void on_admitted(Time from, Viewer& viewer, const Viewer::Request& request) const;
-  void begin_round(Time now, bool reserve_in_use);
-  // Once a round for each viewer who is fed. False if the pass is another edge's now.
+  // True if this round has news that may concern any viewer.
+  bool begin_round(Time now, bool reserve_in_use);
+  bool has_claim_to_make(const Viewer& viewer) const;
+  // For a viewer who is fed, in a round with news or while they have a claim to make. False if the
+  // pass is another edge's now.
   bool keeps_pass(Time now, Viewer& viewer);
   // The viewer's pass has lost here more often than failures explain, so it is owed nothing.
   bool is_copy(const Viewer& viewer) const;

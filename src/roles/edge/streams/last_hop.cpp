@@ -20,8 +20,8 @@ void UnicastLastHop::send_apart(Time now, const wire::OutgoingFrames& frames,
     if (!message) message = wire::encode(frames, /*with_stamp=*/reports);
     using enum Pacer::Priority;
     const Pacer::Priority priority = burst_left > 0 ? kFrames : kRestOfClass;
-    sender_.send(now, *viewer, Encoding::kBinary, message, frames.lead_in ? kLeadIn : priority);
     if (!frames.lead_in) viewer->played_at = now + std::ssize(frames.payloads) * frames.period;
+    sender_.send(now, *viewer, Encoding::kBinary, message, frames.lead_in ? kLeadIn : priority);
     burst_left -= static_cast<double>(message->size());
   }
   sender_.stats().frame_bytes_sent += viewers.size() * frames.payload_bytes();

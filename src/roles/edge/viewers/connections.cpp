@@ -72,6 +72,7 @@ void Connections::on_viewer(Time now, LinkId link, const Grant& grant) {
   index_[link] = &viewer;
   viewer.link = link;
   viewer.round = random_();
+  rota_.add(viewer);
   viewer.grant = grant;
   viewer.conduct.last_heard_ = viewer.last_sent = now;
   viewer.conduct.asks_by_ = now + kNeverAdmitted;
@@ -127,6 +128,7 @@ void Connections::on_close(LinkId link) {
   waiting_list_.remove(link);
   std::erase(connections->second, viewer);
   if (connections->second.empty()) connections_by_student_.erase(connections);
+  rota_.remove(*viewer);
   index_.erase(link);
   viewers_.erase(link);
   standbys_.erase(link);
@@ -150,6 +152,8 @@ void Connections::handle(Time now, Viewer& viewer, const wire::Play& play) {
   if (auto* observer = sender_.observer()) observer->on_play(now, viewer, play);
   viewers_.insert(standbys_.extract(viewer.link));
   index_[viewer.link] = &viewer;
+  rota_.add(viewer);
+  rota_.watch(viewer);
   plays_.withdraw_request(viewer);
   stop_waiting(viewer);
   viewer.referral.on_play();

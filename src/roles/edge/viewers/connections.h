@@ -88,6 +88,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   void notice_deafness(Time now);
   void make_rounds(Time now);
   void close_all(const std::vector<LinkId>& links);
+  bool visit(Time now, Viewer& viewer, bool check);
   bool check_connection(Time now, Viewer& viewer);
 
   Network& network_;
@@ -96,6 +97,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   Random random_;
   EdgeStats stats_;
   Sender sender_;
+  Rota& rota_ = sender_.rota();
   std::unique_ptr<LastHop> last_hop_;
   StreamTable table_;
   Plays plays_;
@@ -106,7 +108,7 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   RouteNotices routes_;
   Saving saving_;
   std::map<LinkId, Viewer> viewers_;
-  // The same, for each message and round. A walk through the tree misses the cache at every step.
+  // The same, for each message. A search of the tree misses the cache at every step.
   boost::unordered_flat_map<LinkId, Viewer*> index_;
   // Other edges' viewers, who have asked for nothing here. They are apart, so rounds cost nothing.
   std::map<LinkId, Viewer> standbys_;

@@ -2,13 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core/prefetch.h"
 #include "roles/edge/viewers/connections.h"
 
 namespace convoy {
 namespace {
 
-constexpr Duration kRound = 100ms;
-constexpr std::uint64_t kRoundsPerSecond = 1s / kRound;
+constexpr std::uint64_t kRoundsPerSecond = Rota::kRoundsPerSecond;
+constexpr Duration kRound = Duration(1s) / int{kRoundsPerSecond};
 constexpr Duration kBeatWhenIdle = 4600ms;
 // Servers are given up a fixed time after their last delivery, and a viewer may have been heard up
 // to a beat after that.
@@ -17,7 +18,7 @@ constexpr Duration kDeafAfter =
 constexpr Duration kSilentViewer = 20s;
 constexpr std::size_t kNoticeableBacklogBytes = 8 << 10;
 constexpr int kSecondsOfBacklog = 4;
-constexpr std::ptrdiff_t kViewersForeseen = 8;
+constexpr std::size_t kViewersForeseen = 4;
 
 bool has_backlog(const Network& network, const Viewer& viewer) {
   return network.backlog_bytes(viewer.link) > kNoticeableBacklogBytes;
@@ -29,8 +30,7 @@ Time silence_limit(const Viewer& viewer) {
   if (!viewer.fed() && !viewer.request && !viewer.rider) return viewer.last_sent + kBeatWhenIdle;
   const Time usual = viewer.last_sent + kLongestSilence;
   if (!viewer.few_beats || viewer.request) return usual;
-  if (viewer.state() == Viewer::State::kMember)
-    return std::max(usual, viewer.played_at + kSilenceAfterFrames);
+  if (viewer.state() == Viewer::State::kMember) return viewer.member_silent_until();
   const Time patient = viewer.last_sent + kPatientSilence;
   return !viewer.rider && patient + promise::kRecovery <= viewer.patience.until() ? patient : usual;
 }
@@ -117,7 +117,6 @@ void Connections::notice_deafness(Time now) {
 }
 
 void Connections::make_rounds(Time now) {
-  static const Bytes beat = make_bytes(wire::encode(wire::EdgeMessage(wire::Beat{})));
   // An empty edge sleeps once its room has been measured, and any trouble has passed.
   empty_rounds_ = viewers_.empty() ? empty_rounds_ + 1 : 0;
   next_round_ = empty_rounds_ > 2 * kRoundsPerSecond ? kNever : now + kRound;
@@ -128,35 +127,43 @@ void Connections::make_rounds(Time now) {
   const bool cut_off = servers.answering() == 0;
   // A cut may end as the servers are being given up, so that no round finds them all gone.
   const bool deaf =
-      stats_.fed_viewers > 0 && servers.last_heard() <= network_.read_until(now) - kDeafAfter;
+      servers.last_heard() <= network_.read_until(now) - kDeafAfter &&
+      std::ranges::any_of(index_, [](const auto& each) { return each.second->fed(); });
   if (cut_off || deaf) cut_off_at_ = now;
-  stats_.fed_viewers = 0;
-  std::vector<LinkId> gone;
   if (cut_off) notice_deafness(now);
-  claims_.begin_round(now, admission_.reserve_in_use());
-  auto foreseen = std::next(index_.begin(), std::min(kViewersForeseen, std::ssize(index_)));
-  for (const auto& [link, each] : index_) {
-    if (foreseen != index_.end()) (foreseen++)->second->prefetch_for_round();
-    Viewer& viewer = *each;
+  const bool news_for_all = claims_.begin_round(now, admission_.reserve_in_use());
+  const std::vector<Rota::Visit>& visits =
+      rota_.visits(round_, cut_off || news_for_all ? kNever : now + kRound);
+  std::vector<LinkId> gone;
+  for (std::size_t index = 0; index < visits.size(); ++index) {
+    if (index + kViewersForeseen < visits.size())
+      fetch_early(*visits[index + kViewersForeseen].viewer);
+    Viewer& viewer = *visits[index].viewer;
     if (cut_off && viewer.fed()) plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
-    if (viewer.fed() && !claims_.keeps_pass(now, viewer)) give_up_pass(now, viewer);
-    if (viewer.fed()) ++stats_.fed_viewers;
-    // Beats to thousands who wait for room would themselves take a share of it.
-    if (needs_beat(now, viewer) && (viewer.writer || !viewer.conduct.waiting_)) {
-      sender_.send(now, viewer, Encoding::kText, beat);
-    }
-    // A check may meet another key frame each second, so the end of a backlog is not left to it.
-    if (viewer.conduct.seconds_backlogged_ > 0 && !has_backlog(network_, viewer))
-      viewer.conduct.seconds_backlogged_ = viewer.conduct.messages_backlogged_ = 0;
-    // A tenth of the viewers each round, so that the slower checks come as no burst.
-    if (viewer.round % kRoundsPerSecond == round_ % kRoundsPerSecond &&
-        !check_connection(now, viewer)) {
-      gone.push_back(link);
-    }
+    if (!visit(now, viewer, visits[index].check)) gone.push_back(viewer.link);
   }
+  stats_.fed_viewers = rota_.fed();
   close_all(gone);
   close_silent_standbys(now);
   waiting_list_.call_some(now, admission_.room().guard() == Shortage::kNone);
+}
+
+// False if the connection is to be closed.
+bool Connections::visit(Time now, Viewer& viewer, bool check) {
+  static const Bytes beat = make_bytes(wire::encode(wire::EdgeMessage(wire::Beat{})));
+  Viewer::Conduct& conduct = viewer.conduct;
+  if (viewer.fed() && !claims_.keeps_pass(now, viewer)) give_up_pass(now, viewer);
+  // Beats to thousands who wait for room would themselves take a share of it.
+  const bool gets_beats = viewer.writer || !conduct.waiting_;
+  if (gets_beats && needs_beat(now, viewer)) sender_.send(now, viewer, Encoding::kText, beat);
+  // A check may meet another key frame each second, so the end of a backlog is not left to it.
+  if (conduct.seconds_backlogged_ > 0 && !has_backlog(network_, viewer))
+    conduct.seconds_backlogged_ = conduct.messages_backlogged_ = 0;
+  const bool stays = !check || check_connection(now, viewer);
+  const bool watched = viewer.request || conduct.seconds_backlogged_ > 0 ||
+                       (viewer.fed() && claims_.has_claim_to_make(viewer));
+  rota_.on_visited(viewer, gets_beats ? silence_limit(viewer) : kNever, watched);
+  return stays;
 }
 
 void Connections::close_withdrawn(Time now, const Withdrawal& withdrawal) {

@@ -25,6 +25,7 @@ void Connections::handle(Time now, Viewer& viewer, const wire::StandBy& standby)
     return close_all({viewer.link});
   }
   viewer.group = {.lecture = standby.lecture};
+  rota_.remove(viewer);
   index_.erase(viewer.link);
   standbys_.insert(viewers_.extract(viewer.link));
 }

@@ -8,6 +8,7 @@ void Sender::send(Time now, Viewer& viewer, Encoding encoding, const Bytes& mess
                   Pacer::Priority priority) {
   if (viewer.rider) send(now, viewer, Encoding::kText, std::exchange(viewer.rider, nullptr));
   viewer.last_sent = now;
+  rota_.rest(viewer, viewer.member_silent_until());
   ++stats_.messages_sent;
   stats_.bytes_sent += message->size();
   if (encoding == Encoding::kBinary) return pacer_.send(now, viewer.link, message, priority);

@@ -6,10 +6,10 @@
 
 #include "base/core/library.h"
 #include "base/core/network.h"
-#include "base/core/prefetch.h"
 #include "protocol/routing/reserve.h"
 #include "protocol/wire/viewer_messages.h"
 #include "roles/edge/admission/passes.h"
+#include "roles/edge/edge_rules.h"
 #include "roles/edge/figures/edge_stats.h"
 #include "roles/edge/saving/position_writer.h"
 #include "roles/edge/viewers/intent.h"
@@ -245,10 +245,11 @@ struct Viewer {
   };
 
   LinkId link = 0;
-  Time last_sent;          // Sender's.
-  Time played_at;          // Sender's. By then the frames last sent will have played.
-  Bytes rider;             // Sender's. A text that waits for the next message.
-  bool few_beats = false;  // Connections'. As last admitted.
+  Time last_sent;  // Sender's.
+  Time played_at;  // Sender's. By then the frames last sent will have played.
+  Bytes rider;     // Sender's. A text that waits for the next message.
+  std::optional<std::uint32_t> rota_line;  // Rota's.
+  bool few_beats = false;                  // Connections'. As last admitted.
   PathReports path;
   Listening listening;
   std::uint32_t round = 0;  // Connections'. It spreads the checks made once a second.
@@ -279,9 +280,10 @@ struct Viewer {
     return writer ? State::kIdle : State::kStranger;
   }
   bool fed() const { return state() >= State::kParked; }
-  void prefetch_for_round() const {
-    fetch_early(last_sent);
-    fetch_early(seat);
+  // The latest time for a member's next message, if no request waits.
+  Time member_silent_until() const {
+    const Time usual = last_sent + edge_rules::kLongestSilence;
+    return few_beats ? std::max(usual, played_at + edge_rules::kSilenceAfterFrames) : usual;
   }
 };
 
