@@ -9,4 +9,4 @@ Seed 77019221 found it. One of two edges heard nothing for 0.73 s, while the sto
 
 **No fix was tried.** The edge could answer both with the first verdict, but [an old answer has sent viewers back wrongly](old-no-quorum-answer-sends-back.md).
 
-**Test.** `KnownBug.AVictimsSaveWaitsBehindAnEarlierOneWithNoQuorum`, which replays the seed.
+**Test.** `KnownBug.AVictimsSaveWaitsBehindAnEarlierOneWithNoQuorum`, which replays the seed under other shifts until the bug shows, as it does in about two of three.

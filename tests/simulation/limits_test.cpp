@@ -180,7 +180,9 @@ TEST(KnownBug, ViewersWhoWaitForServersThatReturnInTurnLoseOnlyTime) {
 TEST(KnownBug, AWaitingCrowdOnASlowLinkDelaysVictims) {
   constexpr double kRate = 4e6 / 8;
   Duration slowest{};
-  for (const std::uint32_t seed : {2, 4, 6, 8}) {
+  // About one run in four shows it, so more than these four are made if need be.
+  for (std::uint32_t seed = 2; seed <= 8 || (seed <= 60 && slowest <= check::kRecoveryLimit);
+       seed += 2) {
     Simulation simulation(
         seed, {.edges = 2, .slots = 10'000, .frame_bytes = 128, .tls = true, .gauges = true});
     Cluster& cluster = simulation.cluster();

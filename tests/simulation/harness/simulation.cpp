@@ -6,6 +6,8 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "simulation/harness/course.h"
+
 namespace convoy::testing {
 namespace {
 
@@ -27,16 +29,10 @@ std::uint32_t silence_logs(std::uint32_t seed) {
   return seed;
 }
 
-// Gives a named scenario another course, to see whether it passes by luck.
-std::uint32_t shift() {
-  const char* text = std::getenv("CONVOY_SIMULATION_SHIFT");
-  return text != nullptr ? std::stoul(text) : 0;
-}
-
 }  // namespace
 
 Simulation::Simulation(std::uint32_t seed, const Shape& shape)
-    : world_(silence_logs(seed + shift()), shape.latency, shape.jitter),
+    : world_(silence_logs(seed + OtherCourse::shift()), shape.latency, shape.jitter),
       cluster_(world_, shape),
       start_(world_.now()) {
   fetch_map();
