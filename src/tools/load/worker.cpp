@@ -10,6 +10,10 @@
 namespace convoy::load {
 namespace {
 
+// Waking costs as much as two messages. A frame may seem this much later than it came, which can
+// add a violation to a report, or hide one that is smaller than this.
+constexpr Duration kTurn = 4ms;
+
 Duration thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -49,7 +53,7 @@ Worker::Worker(const Trace& trace, SwarmSettings settings, const TokenMint& mint
              .edge_tls = tls,
              .handshake_timeout = 30s,  // A player times its own attempts.
              .handshake_threads = handshake_threads,
-             .gather_time = 1ms}),
+             .gather_time = kTurn}),
       router_(map.published.map),
       clock_offset_(clock_offset_of(map)),
       tuned_(loop_, receiver_, std::random_device()()),
