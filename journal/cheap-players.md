@@ -80,3 +80,30 @@ The buffers of digests had 4%, and grew by 60 KB a viewer. Generators of differe
 
 The screen's check still gets the digest of the very bytes that arrived. I expected a tenth from longer turns, but the cost is in each message: the kernel now has about three fifths.
 So the nested `epoll` set was left alone. Only fewer messages can take much more away.
+
+## Longer turns, and guided builds
+
+An eighth of release night ran on four cores of a busy Xeon, with TLS. The generator's two processes had different settings in each run, so the machine's changing speed cancels out.
+These are microseconds a viewer-second, from one run each, when a viewer still got 5.7 messages of frames a second.
+
+| One process | The other | Gain |
+|---|---|---|
+| Two threads, turns of 1 ms: 100.3 | Two threads, 4 ms: 87.5 | **13%. Adopted**, for about 3 ms of the median start |
+| Two threads, 1 ms: 97.6 | One thread, 4 ms: 79.5 | 19% |
+| One thread, 2 ms: 83.8 | One thread, 4 ms: 80.1 | 4% |
+| One thread, 8 ms: 81.5 | One thread, 4 ms: 79.4 | None |
+
+That is more than longer turns gained above, on another processor. The generator now times an arrival to 4 ms, which is 0.04% of a window.
+Fewer threads were not adopted. A trace whose streams are all steered costs several times as much a viewer, and a full thread reports violations of its own making.
+Huge pages for all processes gave 87.1 against 103.4, but the edges and the store fell by as much in that run, so it shows nothing.
+
+`experiments/profile_guided` built the program three ways. They ran at once, six times, each on eight cores of a quiet EPYC, through the first 70 s of release night. These are processor seconds of the whole run.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | Ratio |
+|---|---|---|---|---|---|---|---|
+| Plain | 262.6 | 259.6 | 247.9 | 248.4 | 233.7 | 247.1 | |
+| Optimised at link time | 257.1 | 259.4 | 246.0 | 247.0 | 237.8 | 244.5 | 0.995 |
+| The same, with a profile | 246.8 | 247.5 | 235.5 | 239.1 | 225.6 | 236.3 | 0.954 |
+
+The cluster gained 4.4% and the generator 5.0%. Two runs of the plain build had violations, 232 and 6, which were not traced.
+**Neither is kept.** Half of the time is the kernel's, and a profile would make `./run.sh` build twice, with a cluster's run between.
