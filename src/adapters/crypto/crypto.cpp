@@ -1,10 +1,12 @@
 #include "adapters/crypto/crypto.h"
 
 #include <openssl/crypto.h>
+#include <openssl/evp.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
+#include <array>
 #include <memory>
 
 #include "base/core/invariant.h"
@@ -59,6 +61,27 @@ std::string hmac_sha256(std::string_view key, std::string_view content) {
                  content.size(), raw(digest), nullptr) != nullptr,
             "OpenSSL has HMAC-SHA-256");
   return digest;
+}
+
+std::function<std::string(std::string_view)> hmac_sha256_with(std::string_view key) {
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> hmac(
+      EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
+  invariant(hmac != nullptr, "OpenSSL has HMAC");
+  const std::shared_ptr<EVP_MAC_CTX> keyed(EVP_MAC_CTX_new(hmac.get()), EVP_MAC_CTX_free);
+  std::string hash = "SHA256";
+  const std::array settings{OSSL_PARAM_construct_utf8_string("digest", hash.data(), 0),
+                            OSSL_PARAM_construct_end()};
+  invariant(keyed && EVP_MAC_init(keyed.get(), raw(key), key.size(), settings.data()) == 1,
+            "OpenSSL has HMAC-SHA-256");
+  return [keyed](std::string_view content) {
+    std::string digest(SHA256_DIGEST_LENGTH, '\0');
+    std::size_t size = 0;
+    invariant(EVP_MAC_init(keyed.get(), nullptr, 0, nullptr) == 1 &&
+                  EVP_MAC_update(keyed.get(), raw(content), content.size()) == 1 &&
+                  EVP_MAC_final(keyed.get(), raw(digest), &size, digest.size()) == 1,
+              "OpenSSL has HMAC-SHA-256");
+    return digest;
+  };
 }
 
 std::string base64(std::string_view bytes) {

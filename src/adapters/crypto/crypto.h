@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +10,8 @@ namespace convoy::crypto {
 std::string random_bytes(std::size_t count);
 std::string sha1(std::string_view content);
 std::string hmac_sha256(std::string_view key, std::string_view content);
+// The same for many short texts, at a small part of the cost. It and its copies serve one thread.
+std::function<std::string(std::string_view)> hmac_sha256_with(std::string_view key);
 std::string base64(std::string_view bytes);
 // AES-256-GCM with a random nonce. The key has 32 bytes.
 std::string encrypt(std::string_view key, std::string_view content);

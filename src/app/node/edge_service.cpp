@@ -34,8 +34,8 @@ std::string key_for(std::string_view purpose, const Config& config) {
 
 Passes::Sign pass_signer(const Config& config) {
   constexpr std::size_t kSignatureBytes = 15;
-  return [key = key_for("passes", config)](std::string_view text) {
-    return crypto::base64(crypto::hmac_sha256(key, text).substr(0, kSignatureBytes));
+  return [hmac = crypto::hmac_sha256_with(key_for("passes", config))](std::string_view text) {
+    return crypto::base64(hmac(text).substr(0, kSignatureBytes));
   };
 }
 

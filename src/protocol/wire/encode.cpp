@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "protocol/wire/schema.h"
@@ -51,9 +52,11 @@ class Writer {
   void write(Duration value) {
     write(std::max<std::int64_t>(0, std::chrono::round<std::chrono::milliseconds>(value).count()));
   }
-  // For the schema's own names, which need no escaping.
+  // For text that needs no escaping.
   void write(std::string_view name) { out_.append(1, '"').append(name).append(1, '"'); }
   void write(const std::string& text) {
+    const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
+    if (std::ranges::all_of(text, is_plain)) return write(std::string_view(text));
     out_ += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }
 

@@ -58,6 +58,18 @@ TEST(Wire, IgnoresUnknownFieldsAndTakesNullForAbsent) {
   EXPECT_EQ(encode(std::get<PlayerMessage>(decoded)), R"({"type":"play","request":1,"lecture":7})");
 }
 
+TEST(Wire, EscapesWhatATextNeeds) {
+  const std::vector<std::pair<std::string, std::string>> cases = {{"a/b ~", "a/b ~"},
+                                                                  {"\"", R"(\")"},
+                                                                  {"\\", R"(\\)"},
+                                                                  {"\n", R"(\n)"},
+                                                                  {"\xff", "\xef\xbf\xbd"}};
+  for (const auto& [text, written] : cases) {
+    EXPECT_EQ(encode(EdgeMessage(Source{text})),
+              R"({"type":"source","server":")" + written + "\"}");
+  }
+}
+
 TEST(Wire, SaysWhatIsWrongWithAPlayersMessage) {
   const std::string play = R"({"type":"play","request":1,"lecture":7,)";
   const std::vector<std::pair<std::string, std::string>> cases = {

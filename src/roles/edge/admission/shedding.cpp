@@ -129,7 +129,7 @@ Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
   const bool letting_go = now < letting_go_until_;
   if (asking.place.since() < oldest_let_go_) return letting_go ? Fate::kStays : Fate::kOpen;
   // One who asks before the time that they were given has not heard it.
-  if (now >= asking.told.retry_at_ || directory_.others_have_room()) return Fate::kOpen;
+  if (now >= asking.told.retry_at() || directory_.others_have_room()) return Fate::kOpen;
   if (letting_go) return Fate::kGoes;
   // By now a new connection may as well be of one who has heard, and must not be let go twice.
   return now < turns_until_ ? Fate::kWaits : Fate::kOpen;
@@ -137,12 +137,12 @@ Shedding::Fate Shedding::fate_of(Time now, const Viewer& asking) const {
 
 bool Shedding::owes_word(Time now, const Viewer& asking) const {
   return now < passes_end_ && is_owed_recovery(*asking.request) && !asking.place.held() &&
-         asking.place.since() >= oldest_let_go_ && asking.told.retry_at_ == kNever &&
+         asking.place.since() >= oldest_let_go_ && asking.told.retry_at() == kNever &&
          !directory_.others_have_room() && !have_heard_.contains(Entitlements::pass_id(asking));
 }
 
 void Shedding::note_if_heard(Time now, const Viewer& viewer) {
-  if (now >= passes_end_ || viewer.told.retry_at_ == kNever || viewer.place.held()) return;
+  if (now >= passes_end_ || viewer.told.retry_at() == kNever || viewer.place.held()) return;
   const std::optional<PathState> path = network_.path(viewer.link);
   if (path && path->undelivered_bytes == 0) have_heard_.insert(Entitlements::pass_id(viewer));
 }
@@ -155,7 +155,7 @@ void Shedding::keep(Time now, Viewer& viewer) {
 void Shedding::let_go(Time now, Viewer& viewer) {
   const Duration retry =
       random_between(random_, std::max(promise::kVictimRetry, soonest_retry_), latest_retry());
-  viewer.told.retry_at_ = now + std::chrono::floor<std::chrono::milliseconds>(retry);
+  viewer.told.on_let_go(now + std::chrono::floor<std::chrono::milliseconds>(retry));
   have_heard_.erase(Entitlements::pass_id(viewer));
   plays_.let_go(now, viewer, {.short_of = short_of_}, retry);
   admission_.free_place(viewer);

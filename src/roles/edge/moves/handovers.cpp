@@ -161,13 +161,13 @@ void Handovers::move_on(Time now, Viewer& viewer) {
   const bool asks_again = directory_.severed() && viewer.state() != Viewer::State::kMember &&
                           viewer.patience.until() > now + promise::kRecovery;
   if (viewer.fed() && !asks_again) return plays_.end_patience(now, viewer);
-  if (viewer.request || !viewer.writer || now < viewer.told.next_idle_offer_) return;
+  if (viewer.request || !viewer.writer || now < viewer.told.next_idle_offer()) return;
   if (mover_.awaits_turn(viewer.round) && !viewer.writer->owes_answer()) return;
   const std::optional<Address> edge =
       next_edge(now, route_key(viewer, directory_), viewer.lecture.frames,
-                viewer.acknowledged.value_or(0), viewer.told.idle_offers_);
+                viewer.acknowledged.value_or(0), viewer.told.idle_offers());
   if (!edge) return;
-  viewer.told.next_idle_offer_ = now + kIdleOfferEvery + rest_after(++viewer.told.idle_offers_);
+  viewer.told.on_idle_offer(now + kIdleOfferEvery + rest_after(viewer.told.idle_offers() + 1));
   if (viewer.fed()) return plays_.detach(now, viewer, wire::DetachReason::kEdgeStalled, {});
   ++sender_.stats().handovers_offered;
   sender_.tell(now, viewer, wire::Handover{.edge = *edge});

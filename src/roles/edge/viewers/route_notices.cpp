@@ -27,16 +27,16 @@ void RouteNotices::send_if_owed(Time now, Viewer& viewer) {
     notice.revision = revision;
     notice.sweeps = std::min(1 + notice.text->size() / kBytesPerSweep, kMostSweeps);
   }
-  const bool has_one = viewer.told.route_ && viewer.told.route_->first == group.speed;
-  if (has_one && !is_due(viewer, notice)) return;
+  const std::optional<std::uint64_t> known = viewer.told.route(group.speed);
+  if (known && !is_due(viewer, *known, notice)) return;
   if (now >= notice.text_expires) write(now, viewer, notice);
   const auto send = [&](Viewer& to) {
-    const std::pair version{group.speed, revision};
-    if (std::exchange(to.told.route_, version) == version) return;
+    if (to.told.route(group.speed) == revision) return;
+    to.told.on_route(group.speed, revision);
     sender_.send(now, to, Encoding::kText, notice.text);
   };
   send(viewer);
-  if (const SharedStream* stream = viewer.seat.stream(); has_one && stream != nullptr) {
+  if (const SharedStream* stream = viewer.seat.stream(); known && stream != nullptr) {
     for (Viewer* companion : stream->members()) {
       if (companion->grant.zone == group.zone) send(*companion);
     }
@@ -54,8 +54,7 @@ void RouteNotices::write(Time now, const Viewer& viewer, Notice& notice) const {
   notice.text_expires = now + kTextLife;
 }
 
-bool RouteNotices::is_due(const Viewer& viewer, const Notice& notice) const {
-  const std::uint64_t known = viewer.told.route_->second;
+bool RouteNotices::is_due(const Viewer& viewer, std::uint64_t known, const Notice& notice) const {
   if (notice.sweeps == 1) return known < notice.revision;
   // A change in the middle of a turn would reach only the companions who come late in the sweep.
   if (known >= notice.revision_at_sweep) return false;

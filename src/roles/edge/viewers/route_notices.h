@@ -31,7 +31,7 @@ class RouteNotices {
   };
 
   void write(Time now, const Viewer& viewer, Notice& notice) const;
-  bool is_due(const Viewer& viewer, const Notice& notice) const;
+  bool is_due(const Viewer& viewer, std::uint64_t known, const Notice& notice) const;
 
   const EdgeDirectory& directory_;
   Sender& sender_;

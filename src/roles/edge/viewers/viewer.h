@@ -171,12 +171,27 @@ struct Viewer {
       return wait_for_company_ && patience >= *wait_for_company_ ? advised_on_ : 0;
     }
 
+    // The revision of the route that they have, if it is for that speed.
+    std::optional<std::uint64_t> route(SpeedPercent speed) const {
+      return route_ && route_->first == speed ? std::optional(route_->second) : std::nullopt;
+    }
+    void on_route(SpeedPercent speed, std::uint64_t revision) { route_ = {speed, revision}; }
+
+    // Of one who was let go, and otherwise kNever.
+    Time retry_at() const { return retry_at_; }
+    void on_let_go(Time retry_at) { retry_at_ = retry_at; }
+
+    // Offers of a handover with no frames.
+    std::size_t idle_offers() const { return idle_offers_; }
+    Time next_idle_offer() const { return next_idle_offer_; }
+    void on_idle_offer(Time next) {
+      ++idle_offers_;
+      next_idle_offer_ = next;
+    }
+
    private:
-    friend class Handovers;
-    friend class RouteNotices;
-    friend class Shedding;
     friend class StreamTable;
-    Time retry_at_ = kNever;  // Of one who was let go.
+    Time retry_at_ = kNever;
     std::string server_;
     std::optional<Duration> wait_for_company_;
     StreamId advised_on_ = 0;
