@@ -17,11 +17,12 @@ constexpr std::uint32_t kRoundsForASweep = 8;
 constexpr Duration kDemandFades = 1h;
 // 1.5 Mbit/s, so that a trace with small frames says what one with video would.
 constexpr std::uint64_t kSyntheticFrameCharge = 7500;
+// A block's tables take about this for each frame, and lie outside the arena.
+constexpr std::uint64_t kTableBytes = 32;
+constexpr std::uint64_t kOutsideArenaOneIn = 64;
 
-// For video, that allows for the block's own tables and for the allocator's rounding.
 std::uint64_t charge_for(bool synthetic, std::uint64_t frame_bytes) {
-  return synthetic ? std::max(frame_bytes, kSyntheticFrameCharge)
-                   : frame_bytes + frame_bytes / 8 + 32;
+  return synthetic ? std::max(frame_bytes, kSyntheticFrameCharge) : frame_bytes + kTableBytes;
 }
 
 Frame block_of(Frame frame) { return frame - frame % kBlock; }
@@ -95,10 +96,12 @@ void FrameMemory::Cursor::offer(Time now, Frame first, std::span<const Slice> pa
       bytes += payload.size();
       charge += charge_for(video_->synthetic, payload.size());
     });
-    Block* block = lacking != 0 ? memory_->enlarge(now, *video_, base, charge) : nullptr;
+    Block* block =
+        lacking != 0 ? memory_->enlarge(now, *video_, base, charge, std::max<std::size_t>(bytes, 1))
+                     : nullptr;
     if (block == nullptr) continue;
     // A slice would keep its whole delivery, with the frames of other streams.
-    char* copy = block->pieces.emplace_back(std::make_unique_for_overwrite<char[]>(bytes)).get();
+    char* copy = block->pieces.back().data();
     block->frames.resize(kBlock);
     for_each_lacking([&](Frame place, std::string_view payload) {
       block->frames[place] = {copy, payload.size()};
@@ -115,10 +118,14 @@ void FrameMemory::Cursor::offer(Time now, Frame first, Frame end, std::size_t fr
         bits_of(from, std::min(end, base + kBlock)) & ~present_in(*video_, base);
     const std::uint64_t charge =
         std::popcount(lacking) * charge_for(video_->synthetic, frame_bytes);
-    Block* block = lacking != 0 ? memory_->enlarge(now, *video_, base, charge) : nullptr;
+    Block* block = lacking != 0 ? memory_->enlarge(now, *video_, base, charge, 0) : nullptr;
     if (block != nullptr) block->present |= lacking;
   }
 }
+
+FrameMemory::FrameMemory(std::uint64_t room_bytes)
+    : arena_(std::make_shared<Arena>(room_bytes - room_bytes / kOutsideArenaOneIn)),
+      room_bytes_(room_bytes) {}
 
 FrameMemory::Cursor FrameMemory::open(GroupKey group, const LectureInfo& lecture) {
   return {*this, video_of(group, lecture), group.speed};
@@ -184,26 +191,35 @@ void FrameMemory::file(Block& block, Rank rank) {
   highest_ = std::max(highest_, rank);
 }
 
-FrameMemory::Block* FrameMemory::enlarge(Time now, Video& video, Frame first, std::uint64_t bytes) {
+FrameMemory::Block* FrameMemory::enlarge(Time now, Video& video, Frame first, std::uint64_t charge,
+                                         std::size_t bytes) {
   const Rank rank = rank_of(now, video, first);
   if (const auto found = video.blocks.find(first); found != video.blocks.end())
     file(*found->second, rank);
-  if (!make_room(now, bytes, rank)) return nullptr;
+  while (used_bytes_ + charge > room_bytes_) {
+    if (!evict_one(now, rank)) return nullptr;
+  }
+  std::span<char> piece;
+  while (bytes > 0 && (piece = arena_->take(bytes)).empty()) {
+    if (!evict_one(now, rank)) return nullptr;
+  }
   std::shared_ptr<Block>& block = video.blocks[first];
   if (!block) {
     block = std::make_shared<Block>();
     block->video = &video;
     block->first = first;
+    block->arena = arena_;
     file(*block, rank);
     fresh_.emplace_back(&video, first);
   }
-  block->bytes += bytes;
-  used_bytes_ += bytes;
+  if (bytes > 0) block->pieces.push_back(piece);
+  block->bytes += charge;
+  used_bytes_ += charge;
   return block.get();
 }
 
-bool FrameMemory::make_room(Time now, std::uint64_t bytes, Rank rank) {
-  while (used_bytes_ + bytes > room_bytes_) {
+bool FrameMemory::evict_one(Time now, Rank rank) {
+  while (true) {
     while (highest_ > kInUse && ranks_[highest_].empty()) --highest_;
     if (highest_ <= rank) return false;
     Block& block = ranks_[highest_].back();
@@ -214,10 +230,13 @@ bool FrameMemory::make_room(Time now, std::uint64_t bytes, Rank rank) {
     } else {
       ranks_[highest_].pop_back();
       used_bytes_ -= block.bytes;
+      // Dropping the last share first puts other threads' reads before the pieces' next use.
+      const std::vector<std::span<char>> pieces = std::move(block.pieces);
       block.video->blocks.erase(Frame{block.first});
+      for (const std::span<char> piece : pieces) arena_->give_back(piece);
+      return true;
     }
   }
-  return true;
 }
 
 }  // namespace convoy

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/core/library.h"
+#include "roles/frame_memory/arena.h"
 #include "roles/frame_memory/forecast.h"
 
 namespace convoy {
@@ -61,7 +62,7 @@ class FrameMemory {
     SpeedPercent speed_;
   };
 
-  explicit FrameMemory(std::uint64_t room_bytes) : room_bytes_(room_bytes) {}
+  explicit FrameMemory(std::uint64_t room_bytes);
   FrameMemory(const FrameMemory&) = delete;
   FrameMemory& operator=(const FrameMemory&) = delete;
 
@@ -88,7 +89,8 @@ class FrameMemory {
     std::uint64_t present = 0;  // A bit for each frame.
     std::uint64_t bytes = 0;    // As charged.
     std::vector<std::string_view> frames;
-    std::vector<std::unique_ptr<char[]>> pieces;  // What those lie in.
+    std::vector<std::span<char>> pieces;  // What those lie in.
+    std::shared_ptr<Arena> arena;         // A slice may outlive the memory.
   };
   struct Video {
     Frame frames = 0;
@@ -101,11 +103,13 @@ class FrameMemory {
   const std::shared_ptr<Video>& video_of(GroupKey group, const LectureInfo& lecture);
   Rank rank_of(Time now, const Video& video, Frame first) const;
   void file(Block& block, Rank rank);
-  // The block that begins at `first`, charged `bytes` more. Null if it is not worth them.
-  Block* enlarge(Time now, Video& video, Frame first, std::uint64_t bytes);
-  // Evicts only what ranks above `rank`.
-  bool make_room(Time now, std::uint64_t bytes, Rank rank);
+  // The block that begins at `first`, charged so much more, and with a new piece of `bytes`, if
+  // any. Null if it is not worth them.
+  Block* enlarge(Time now, Video& video, Frame first, std::uint64_t charge, std::size_t bytes);
+  // False if no block ranks above `rank`.
+  bool evict_one(Time now, Rank rank);
 
+  std::shared_ptr<Arena> arena_;
   std::uint64_t room_bytes_;
   std::uint64_t used_bytes_ = 0;
   boost::unordered_flat_map<Key, std::shared_ptr<Video>> videos_;

@@ -18,14 +18,19 @@ void Edges::take_frames(Time now, const Stream& stream) {
   group.meter.add(kMemorySeconds, count / (group.frame_rate * (1 + stream.drift)));
 }
 
-void Edges::step_memories(Time now) {
-  next_memory_step_ = now + Memories::kStep;
+void Edges::take_frames(Time now) {
+  if (!memories_) return;
   from_servers_ = {};
   for (const Stream& stream : streams_) {
     if (stream.group == nullptr) continue;
     take_frames(now, stream);
     if (!memories_->feeds(stream.id)) from_servers_ += stream.group->each_stream.stream_servers;
   }
+}
+
+void Edges::step_memories(Time now) {
+  next_memory_step_ = now + Memories::kStep;
+  take_frames(now);
   if (now.time_since_epoch() % FrameMemory::kRound != 0s) return;
 
   for (EdgeIndex edge = 0; edge < directory_.edges(); ++edge) memories_->of(edge).begin_round();

@@ -45,6 +45,21 @@ TEST(Report, StreamsThatNoClientSawStillCount) {
   EXPECT_GT(report["violations"]["fraction"], 0);
 }
 
+TEST(Report, StreamsFromMemoryCountForAllButTheOriginStreams) {
+  Measurement run = steady_run(200);
+  add_between({},
+              {.time = 600s,
+               .stream_seconds = 350 * 600,
+               .lecture_stream_seconds = 350 * 600,
+               .memory_seconds = 350 * 600},
+              run.servers);
+  const Report report = make_report(run, {});
+  EXPECT_EQ(report["streams_per_playing_viewer"], 0.275);
+  EXPECT_EQ(report["origin_streams_per_playing_viewer"], 0.1);
+  EXPECT_EQ(report["cross_check"]["from_bytes"], 550 * 600);
+  EXPECT_GT(report["violations"]["fraction"], 0);
+}
+
 TEST(Report, AServerThatNeverAnsweredCannotFlatterTheCount) {
   Measurement run = steady_run(200);
   run.servers.servers = 2;

@@ -63,7 +63,7 @@ TEST(Simulation, AFollowerIsFedFromMemoryIfTheGapFits) {
   Options options = options_for("none", 0s, 500s, 1500s);
   // 400 s of video are 75 MB.
   options.edge_memory_gb = 0.08;
-  EXPECT_NEAR(simulate(trace, options).cluster.totals[kMemorySeconds], 1000, 5);
+  EXPECT_NEAR(simulate(trace, options).cluster.totals[kMemorySeconds], 1000, 0.1);
   options.edge_memory_gb = 0.04;
   EXPECT_NEAR(simulate(trace, options).cluster.totals[kMemorySeconds], 500, 130);
 }
