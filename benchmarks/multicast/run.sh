@@ -51,6 +51,7 @@ settings=("library.frame_bytes=$frame_bytes" "stream.slots=$viewers" edge.thread
 TLS=1 "$root/scripts/hosts/bundle.sh" "$work/hosts" "$work/trace.csv" "$work/bundle" "${settings[@]}" 2>/dev/null
 host() { "$work/bundle/host.sh" "$@"; }
 host start $cluster "$work/out/cluster" "$work/data"
+host convoy positions found >/dev/null
 host ready >/dev/null
 start=$((EPOCHSECONDS + 5))
 there taskset --cpu-list "$their_cores" "$work/bundle/host.sh" load $players "$work/out/players" $start \

@@ -61,14 +61,14 @@ write_config() {
 copy_programs() {
   mkdir -p "$bundle/bin" "$bundle/lib"
   cp --remove-destination "$program" "$bundle/bin/convoy"
-  cp --remove-destination "$(dirname "$program")/bare_probe" "$(command -v etcd)" "$bundle/bin/"
-  ldd "$bundle/bin/convoy" | awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|rt|pthread)\.so/ { print $3 }' |
+  cp --remove-destination "$(dirname "$program")/bare_probe" "$(command -v etcd)" "$(command -v xz)" "$bundle/bin/"
+  ldd "$bundle"/bin/{convoy,xz} | awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|rt|pthread)\.so/ && !seen[$1]++ { print $3 }' |
     xargs cp --remove-destination --target-directory "$bundle/lib"
 }
 
 processes=$(list_processes)
 mkdir -p "$bundle/library"
-cp "$here/host.sh" "$bundle/"
+cp "$here"/{host,victim}.sh "$bundle/"
 cp "$trace" "$bundle/trace.csv"
 copy_programs
 echo "$processes" >"$bundle/processes"

@@ -4,14 +4,17 @@
 #
 #   host.sh start HOST OUTPUT DATA [NODE...]   starts its nodes, or those named, and the bare probe
 #   host.sh load HOST OUTPUT TIME [FLAG...]    starts its parts of `convoy load`, to begin at TIME
+#   host.sh plan HOST OUTPUT TIME [T:KIND:ROLE...] on every host: kills or freezes the role's busiest node,
+#                                              or the busiest zone, T whole seconds after TIME
 #   host.sh fault HOST OUTPUT KIND NODE [TIME] kills or freezes what it has of a node or zone, and notes it
 #   host.sh wait HOST OUTPUT                   returns when its parts of the load have ended
 #   host.sh stop HOST OUTPUT                   kills all that it started, and compresses OUTPUT
 #   host.sh convoy positions found             founds the store, once all hosts have started with new DATA
 #   host.sh ready                              returns when the whole cluster is ready
-#   host.sh busiest ROLE                       prints the role's busiest node and its host, or the busiest zone
+#   host.sh busiest ROLE                       prints the role's busiest node and its host
 #   host.sh convoy ARGUMENT...                 runs any command against the cluster
 set -euo pipefail
+shopt -s inherit_errexit
 bundle=$(dirname "$(realpath "$0")")
 export LD_LIBRARY_PATH=$bundle/lib CONVOY_CONFIG=$bundle/convoy.toml
 convoy=$bundle/bin/convoy
@@ -113,6 +116,29 @@ fault() {
   printf '%s\n' "${names[@]/#/$time:$kind:}" | tee -a "$output/faults"
 }
 
+plan() {
+  local start=${1:?give the time at which the trace starts} each after kind role faults=()
+  for each in "${@:2}"; do
+    [[ $each =~ ^[0-9]+:(kill|freeze):(stream|edge|store|director|etcd|zone)$ ]] || fail "not T:KIND:ROLE: $each"
+    IFS=: read -r after kind role <<<"$each"
+    faults+=("$((start + 10#$after)):$kind:$role")
+  done
+  for each in "${faults[@]}"; do
+    echo "$each" >>"$output/planned"
+    if own_processes | awk -v role="${each##*:}" '$2 == role || role == "zone" && $2 != "load" { n++ } END { exit !n }'; then
+      launch "fault-${each//:/-}" setsid "$bundle/host.sh" strike "$host" "$output" "$each"
+    fi
+  done
+}
+
+strike() {
+  local time kind victim hit
+  IFS=: read -r time kind _ <<<"$1"
+  victim=$("$bundle/victim.sh" "$host" "$1")
+  hit=$(fault "$kind" "$victim" "$time")
+  [[ -z $hit ]] || echo "$1" >>"$output/made"
+}
+
 wait_for_load() {
   local name
   for name in $(own_processes | awk '$2 == "load" { print $1 }'); do
@@ -123,19 +149,36 @@ wait_for_load() {
 
 stop() {
   local names name pid
+  # First, so that a run that is given up has no fault afterwards. Each leads a process group.
+  for name in "$output"/pids/fault-*; do
+    if pid=$(pid_of "${name##*/}"); then kill -KILL -- "-$pid" || true; fi
+  done
   mapfile -t names < <(own_processes | awk '$2 != "load" { print $1 }')
   if ((${#names[@]} > 0)); then "$convoy" stats "${names[@]}" >"$output/stats.jsonl" || true; fi
   for name in sampler probe $(own_processes | cut -d' ' -f1); do
     if pid=$(pid_of "$name"); then kill -KILL "$pid"; fi
   done
+  compress
+}
+
+compress() {
+  local name
+  # The verdict needs no node's log, so their length must not decide how long a run takes to collect.
+  for name in "$output"/logs/*.log; do
+    [[ -f $name && $name != */probe.log ]] || continue
+    awk -v kept=1000 'NR <= kept { print; next } { last[NR % kept] = $0 } END {
+      if (NR > 2 * kept) print "[" NR - 2 * kept " lines are left out]"
+      for (i = NR > 2 * kept ? NR - kept + 1 : kept + 1; i <= NR; i++) print last[i % kept] }' "$name" >"$name.cut"
+    mv "$name.cut" "$name"
+  done
   # Appending keeps what an earlier stop has compressed.
-  for name in "$output"/{*.part,*.jsonl,logs/*.log}; do
-    if [[ -f $name ]]; then gzip -9 <"$name" >>"$name.gz" && rm "$name"; fi
+  for name in "$output"/{*.part,{edges,samples}.jsonl,logs/*.log}; do
+    if [[ -f $name ]]; then "$bundle/bin/xz" <"$name" >>"$name.xz" && rm "$name"; fi
   done
   du --summarize --apparent-size --human-readable "$output" >&2
 }
 
-# Every four seconds, one JSON line for each edge's counters, network interface and process.
+# Every four seconds, one JSON line for each edge's counters, network interface and process, and for TCP.
 sample() {
   local edges
   mapfile -t edges < <(own_processes | awk '$2 == "edge" { print $1 }')
@@ -148,16 +191,22 @@ sample() {
         printf "{\"time\":%s,\"%s\":\"%s\",%s}\n", time, kind, name, fields
       }
       FILENAME == "/proc/net/dev" {
-        if (sub(/:/, " ")) line("interface", $1, "\"received\":" $2 ",\"sent\":" $10)
+        if (sub(/:/, " "))
+          line("interface", $1, "\"received\":" $2 ",\"sent\":" $10 ",\"packets_in\":" $3 ",\"packets_out\":" $11 \
+               ",\"dropped\":" $5 + $13)
+        next
+      }
+      FILENAME == "/proc/net/snmp" {
+        if (/^Tcp: [0-9]/) line("protocol", "tcp", "\"segments_in\":" $11 ",\"segments_out\":" $12 ",\"resent\":" $13)
         next
       }
       {
         name = FILENAME; sub(/.*\//, "", name); file = "/proc/" $1 "/stat"; birth = $2
-        if ((getline < file) > 0 && $22 == birth && $3 != "Z" && name != "sampler")
+        if ((getline < file) > 0 && $22 == birth && $3 != "Z" && name !~ /^(sampler|fault-)/)
           line("process", name, sprintf("\"birth\":%s,\"cpu\":%.2f,\"memory\":%.0f",
                                         birth, ($14 + $15) / tick, $24 * page))
         close(file)
-      }' /proc/net/dev "$output"/pids/* >>"$output/samples.jsonl" || true
+      }' /proc/net/{dev,snmp} "$output"/pids/* >>"$output/samples.jsonl" || true
     sleep 4
   done
 }
@@ -171,21 +220,8 @@ ready() {
   echo "$(wc -l <<<"$stats") nodes are ready"
 }
 
-busiest_zone() {
-  local edges
-  mapfile -t edges < <(awk '$2 == "edge" && $6 != "-" { print $1 }' "$bundle/processes")
-  ((${#edges[@]} > 0)) || fail "the hosts file names no zones"
-  { "$convoy" stats "${edges[@]}" || true; } | awk '
-    function field(name) { return match($0, "\"" name "\":\"?[^,\"}]+") ? substr($0, RSTART + length(name) + 3, RLENGTH - length(name) - 3) : 0 }
-    NR == FNR { zone["\"" $1] = $6; next }
-    { viewers[zone[field("name")]] += field("load") }
-    END { for (each in viewers) print viewers[each], each }' "$bundle/processes" - |
-    sort --numeric-sort | awk 'END { print $2 }'
-}
-
 busiest() {
   local name
-  if [[ ${1:-} == zone ]]; then busiest_zone && return; fi
   name=$("$convoy" stats --busiest "${1:?give a role}")
   awk -v name="$name" '$1 == name { print $1, $3 }' "$bundle/processes"
 }
@@ -195,7 +231,7 @@ command=${1:-}
 case $command in
   convoy) exec "$convoy" "${@:2}" ;;
   ready | busiest) "$@" ;;
-  start | load | fault | wait | stop | sample)
+  start | load | plan | strike | fault | wait | stop | sample)
     host=${2:?give the name of this host} output=${3:?give an output folder}
     [[ -n $(own_processes) ]] || fail "the bundle has nothing for $host"
     mkdir -p "$output/logs" "$output/pids"

@@ -5,19 +5,21 @@ The exit code is 0 if it passes, 1 if it fails, and 2 if it has no result. Other
 """
 
 import argparse
+import gc
 import json
+import lzma
 import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import asdict
 from pathlib import Path
 
 import summary
 import usage
 import verdict
-from results import Json, Results
+from results import Json, Process, Results
 from stalls import Machine, Probes
 
 CONVOY = os.environ.get("CONVOY", str(Path(__file__).parents[2] / "build/convoy"))
@@ -36,11 +38,14 @@ def report_of(parts: list[Path], flags: list[str]) -> Json:
     return dict(json.loads(convoy_report(parts, [*flags, "--json"])))
 
 
-def unpack_parts(results: Results, scratch: Path) -> dict[str, list[Path]]:
+def unpack_parts(results: Results, scratch: Path, pool: ThreadPoolExecutor) -> dict[str, list[Path]]:
+    def unpack(process: Process) -> int:
+        return (scratch / process.name).write_text(results.text(process.host, f"{process.name}.part"))
+
     parts: dict[str, list[Path]] = {}
-    for process in results.processes:
-        if process.role == "load" and (text := results.text(process.host, f"{process.name}.part")):
-            (scratch / process.name).write_text(text)
+    loads = [process for process in results.processes if process.role == "load"]
+    for process, size in zip(loads, pool.map(unpack, loads)):
+        if size > 0:
             parts.setdefault(process.host, []).append(scratch / process.name)
     if not parts.keys() - results.distant:
         raise ValueError("no part of the load that is not distant has left a result")
@@ -61,7 +66,7 @@ def read_probes(results: Results, start: float, seconds: float, zone: frozenset[
 
 
 def fault_flags(results: Results, probes: Probes) -> list[str]:
-    faults = [line for host in results.folders for line in results.text(host, "faults").split()]
+    faults = results.words("faults")
     for time, host in probes.failures:
         on_host = (p.name for p in results.processes if p.host == host and p.role != "load")
         faults += [f"{max(time, 0):.3f}:silence:{name}" for name in on_host]
@@ -81,6 +86,9 @@ def gaps_in(results: Results, probes: Probes, report: Json, planned: int, zone: 
     probed = results.hosts_of("edge") | results.hosts_of("stream") | results.hosts_of("store")
     if spared := zone & probed - failed:
         gaps.append(f"{', '.join(sorted(spared))} did not fail with the zone")
+    for fault in sorted(set(results.words("planned")) - set(results.words("made"))):
+        time, what = fault.split(":", 1)
+        gaps.append(f"the fault {int(time) - report['run']['start_unix']:.0f}:{what} was planned and not made")
     return gaps
 
 
@@ -98,61 +106,68 @@ def over_sim(report: Json, file: Path) -> Json:
     }
 
 
-def judge_players(
-    results: Results, probes: Probes, parts: dict[str, list[Path]], faults: list[str]
-) -> Json:
+def layout_of(results: Results) -> verdict.Layout:
     host_of = {p.name: p.host for p in results.processes if p.role == "stream"}
     host_of |= {f"{p.host}:{p.port}": p.host for p in results.processes if p.role == "edge"}
     stores = [p.host for p in results.processes if p.role == "store"]
     size = 3 if len(stores) % 5 else 5  # As bundle.sh deals them.
-    layout = verdict.Layout(host_of, [stores[i : i + size] for i in range(0, len(stores), size)])
+    return verdict.Layout(host_of, [stores[i : i + size] for i in range(0, len(stores), size)])
 
-    def violations_on(host: str) -> list[Json]:
-        examples = report_of(parts[host], [*faults, f"--examples={2**31}"])["examples"]
-        judged = (each for each in examples if each["promise"] != "fraction")
-        return [verdict.explain(each, host, layout, probes) for each in judged]
 
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        violations = [each for found in pool.map(violations_on, parts) for each in found]
+def judge_players(report: Json, examples: dict[str, list[Json]], layout: verdict.Layout, probes: Probes) -> Json:
+    """`examples` has all that the report counts, by the players' host."""
+    violations = [
+        verdict.explain(each, host, layout, probes)
+        for host, found in examples.items()
+        for each in found
+        if each["promise"] != "fraction"
+    ]
     violations.sort(key=lambda each: float(each["time"]))
-    report = report_of([part for files in parts.values() for part in files], faults)
     kept = ("students", "refused", "violations", "rate_violations", "first_frame_ms", "slow_starts",
             "recovery_ms", "failures", "in_own_zone", "excused_by_failures", "unexplained_outages",
             "handovers", "connections_opened")
     return (
         {key: report[key] for key in kept}
         | verdict.tally(report, violations)
-        | {"every_violation": violations}
+        | {"by_machine_at_fault": verdict.by_machine(violations), "every_violation": violations}
     )
 
 
-def merge(options: argparse.Namespace, flags: list[str], scratch: Path) -> int:
+def merge(options: argparse.Namespace, flags: list[str], scratch: Path, pool: ThreadPoolExecutor) -> int:
     results = Results(options.folder)
-    parts = unpack_parts(results, scratch)
-    every_part = [part for files in parts.values() for part in files]
-    run = report_of(every_part[:1], [])["run"]
+    parts = unpack_parts(results, scratch, pool)
+
+    def files_of(hosts: Iterable[str]) -> list[Path]:
+        return [part for host in hosts for part in parts[host]]
+
+    run = report_of(files_of(parts)[:1], [])["run"]
     start, end = run["start_unix"], run["start_unix"] + run["seconds"]
     zone = frozenset(results.servers_of(options.failed_zone) if options.failed_zone else ())
     probes = read_probes(results, start, run["seconds"], zone)
     faults = fault_flags(results, probes) + [f"--fault={fault}" for fault in options.fault]
-    report = report_of(every_part, faults + flags)
-    for name, distant in (("near", False), ("distant", True)):
-        own = {host: files for host, files in parts.items() if (host in results.distant) == distant}
-        report[name] = judge_players(results, probes, own, faults) if own else None
+
+    # Each of these reads its parts anew, so all run at once, and the longest begin first.
+    groups = {"near": [h for h in parts if h not in results.distant], "distant": [h for h in parts if h in results.distant]}
+    whole = pool.submit(report_of, files_of(parts), faults + flags)
+    text = None if options.json else pool.submit(convoy_report, files_of(parts), faults + flags)
+    of_group = {name: pool.submit(report_of, files_of(hosts), faults) for name, hosts in groups.items() if hosts}
+    of_host = {host: pool.submit(report_of, parts[host], [*faults, f"--examples={2**31}"]) for host in parts}
+
+    report = whole.result()
+    for name, hosts in groups.items():
+        examples = {host: of_host[host].result()["examples"] for host in hosts}
+        report[name] = judge_players(of_group[name].result(), examples, layout_of(results), probes) if hosts else None
     gaps = gaps_in(results, probes, report, options.failed_hosts, zone)
     report |= {
         "verdict": verdict.decide(report, report["near"], report["distant"], gaps),
         "failed_hosts": [{"time": round(time, 3), "host": host} for time, host in probes.failures],
-        "stalls": [asdict(stall) | {"text": verdict.describe(stall)} for stall in probes.stalls],
+        "stalls": [vars(stall) | {"text": verdict.describe(stall)} for stall in probes.stalls],
         "over_sim": over_sim(report, options.sim) if options.sim else None,
         "cluster": usage.cluster(results, probes.machines, start, end),
+        "for_each_viewer": usage.for_each_viewer(results, start, report),
         "edges": usage.edges(results, start, start + report["from"], end),
     }
-    if options.json:
-        print(json.dumps(report))
-    else:
-        print(convoy_report(every_part, faults + flags))
-        print("\n".join(summary.lines(report)))
+    print("\n".join([text.result(), *summary.lines(report)]) if text else json.dumps(report))
     return ["pass", "fail", "no result"].index(report["verdict"]["result"])
 
 
@@ -168,10 +183,11 @@ def main() -> int:
     parser.add_argument("--sim", type=Path, metavar="FILE",
                         help="what `convoy sim --json` printed for the same trace and span")
     parser.add_argument("--json", action="store_true", help="print one JSON object")
+    gc.disable()  # Millions of objects are made, and nearly all are needed until the end.
     try:
-        with tempfile.TemporaryDirectory() as scratch:
-            return merge(*parser.parse_known_args(), Path(scratch))
-    except (OSError, ValueError, EOFError) as error:
+        with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            return merge(*parser.parse_known_args(), Path(scratch), pool)
+    except (OSError, ValueError, lzma.LZMAError) as error:
         print(f"merge.sh: {error}", file=sys.stderr)
         return 2
 

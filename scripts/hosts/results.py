@@ -1,7 +1,7 @@
 """Reads the output folders that host.sh has filled."""
 
-import gzip
 import json
+import lzma
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -11,8 +11,8 @@ Json = dict[str, Any]
 
 def text_of(file: Path) -> str:
     """What host.sh has compressed of the file, and then what it has not."""
-    packed = file.with_name(file.name + ".gz")
-    earlier = gzip.decompress(packed.read_bytes()) if packed.exists() else b""
+    packed = file.with_name(file.name + ".xz")
+    earlier = lzma.decompress(packed.read_bytes()) if packed.exists() else b""
     return (earlier + (file.read_bytes() if file.exists() else b"")).decode(errors="replace")
 
 
@@ -38,10 +38,18 @@ class Results:
             raise ValueError(f"{folder} holds no output of a host that ran the load")
         rows = (listed / "processes").read_text().splitlines()
         self.processes = [Process(*row.split()[:6]) for row in rows]
+        self.parsed: dict[tuple[str, str], list[Json]] = {}
         self.distant = set((listed / "distant").read_text().split())
 
     def hosts_of(self, role: str) -> set[str]:
         return {process.host for process in self.processes if process.role == role}
+
+    def roles_on(self, host: str) -> str:
+        return "+".join(dict.fromkeys(process.role for process in self.processes if process.host == host))
+
+    def words(self, name: str) -> list[str]:
+        """Those in every host's file of that name."""
+        return [word for host in self.folders for word in self.text(host, name).split()]
 
     def servers_of(self, zone: str) -> set[str]:
         """A zone's students do not fail with it."""
@@ -54,7 +62,9 @@ class Results:
         return text_of(self.folders[host] / name) if host in self.folders else ""
 
     def objects(self, host: str, name: str) -> list[Json]:
-        objects = []
+        if (host, name) in self.parsed:
+            return self.parsed[host, name]
+        objects = self.parsed[host, name] = []
         for line in self.text(host, name).splitlines():
             try:
                 objects.append(json.loads(line))

@@ -3,8 +3,7 @@
 #
 #   run-over-ssh.sh BUNDLE RESULTS [T:KIND:ROLE...] [-- LOAD_FLAG...]
 #
-# A fault hits the role's busiest node, or the busiest zone, T whole seconds into the run. Give them
-# in order of time.
+# A fault hits the role's busiest node, or the busiest zone, T whole seconds into the run.
 # The hosts need key-based ssh, and clocks that agree with this one's (NTP). RESULTS, a new folder,
 # gets their output, which merge.sh can judge again. Variable: SSH (the client, ssh).
 set -euo pipefail
@@ -58,16 +57,7 @@ on "${hosts[0]}" "$remote/host.sh" convoy positions found >&2
 on "${hosts[0]}" "$remote/host.sh" ready >&2
 start=$((EPOCHSECONDS + 10 + $(wc -l <"$bundle/trace.csv") / 500000))
 everywhere share load "$start" --fresh-store "${load_flags[@]}"
-for fault in "${faults[@]}"; do
-  IFS=: read -r after kind role <<<"$fault"
-  while ((EPOCHSECONDS < start + after - 2)); do sleep 1; done
-  read -r node host < <(on "${hosts[0]}" "$remote/host.sh" busiest "$role")
-  if [[ $role == zone ]]; then
-    everywhere share fault "$kind" "$node" $((start + after)) >&2
-  else
-    share "$host" fault "$kind" "$node" $((start + after)) >&2
-  fi
-done
+everywhere share plan "$start" "${faults[@]}"
 everywhere share wait
 trap - EXIT
 everywhere collect

@@ -1,11 +1,13 @@
 """Turns the bare probes' logs into failed machines, and stalls that may explain a violation."""
 
 import re
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, replace
+from itertools import accumulate
 from statistics import median
+from typing import NamedTuple
 
 # The rate budget covers a delay this long. Between a stream server and an edge, the frames that are
 # sent ahead cover the second.
@@ -33,19 +35,33 @@ class Stall:
     kind: str  # stopped, held, lost or silent.
     hosts: tuple[str, ...]  # One machine, or a path's sender and receiver.
     blame: str = ""  # How Convoy may have brought it about.
+    machine: str = ""  # Whose stall it is, if that shows. The verdict does not depend on this.
 
     @property
     def length(self) -> float:
         return self.end - self.start
 
-    def overlaps(self, start: float, end: float) -> bool:
+    @property
+    def felt_until(self) -> float:
         # TCP doubles its waits, so what it lost can come as long again after the losses have ended.
-        lasts = self.end + (self.length if self.kind == "lost" else 0)
-        return self.start - CLOCKS <= end and start <= lasts + CLOCKS
+        return self.end + (self.length if self.kind == "lost" else 0) + CLOCKS
 
 
-@dataclass(frozen=True)
-class Use:
+class Timeline:
+    """Finds the stalls that overlap a span, without looking at the others."""
+
+    def __init__(self, stalls: list[Stall]) -> None:
+        """They are in order of their starts."""
+        self.stalls = stalls
+        self.starts = [stall.start - CLOCKS for stall in stalls]
+        self.reach = list(accumulate((stall.felt_until for stall in stalls), max))
+
+    def during(self, start: float, end: float) -> list[Stall]:
+        near = self.stalls[bisect_left(self.reach, start) : bisect_right(self.starts, end)]
+        return [stall for stall in near if start <= stall.felt_until]
+
+
+class Use(NamedTuple):
     start: float
     end: float
     busy: int
@@ -80,12 +96,19 @@ class Machine:
                 hosts = (host,) if kind == "stopped" else (detail, host)
                 self.events.append(Stall(began, ended, kind, hosts))
         self.ends = [use.end for use in self.uses]
+        self.rates: dict[int, float | None] = {}
 
     def between(self, start: float, end: float) -> list[Use]:
         return self.uses[bisect_right(self.ends, start) : bisect_right(self.ends, end)]
 
     def seconds(self, start: float, end: float) -> dict[int, list[Use]]:
         return {at: self.between(at, at + 1) for at in range(int(start), int(end))}
+
+    def rate_in(self, second: int) -> float | None:
+        if second not in self.rates:
+            uses = self.between(second, second + 1)
+            self.rates[second] = packet_rate(uses) if uses else None
+        return self.rates[second]
 
     def blame(self, start: float, most_carried: float) -> str:
         """What speaks against Convoy, for a stall that began then."""
@@ -95,8 +118,8 @@ class Machine:
             return ""  # It was stopped already, so it did nothing.
         if share_of_ticks(onset, "busy") >= FULL:
             return "its processors were full"
-        before = self.seconds(end - 1 - USUAL_OVER, end - 1).values()
-        usual = median([packet_rate(uses) for uses in before if uses] or [0])
+        before = map(self.rate_in, range(int(end - 1 - USUAL_OVER), int(end - 1)))
+        usual = median([rate for rate in before if rate is not None] or [0])
         after = bisect_right(self.ends, end)
         # A machine that stops reads its last packets only when it wakes.
         across = [use for use in self.uses[after : after + 1] if use.start < start]
@@ -127,6 +150,28 @@ def loss_of(spell: list[Stall], hosts: tuple[str, ...]) -> Stall:
     return Stall(spell[0].start, max(each.end for each in spell) + TIMEOUT, "lost", hosts)
 
 
+def timelines(stalls: list[Stall], keys_of: Callable[[Stall], Iterable[Hashable]]) -> dict[Hashable, Timeline]:
+    """Any other key has an empty one."""
+    lists = defaultdict(list)
+    for stall in stalls:
+        for key in keys_of(stall):
+            lists[key].append(stall)
+    return defaultdict(lambda: Timeline([]), {key: Timeline(found) for key, found in lists.items()})
+
+
+def machine_at_fault(stall: Stall, by_host: dict[Hashable, Timeline]) -> str:
+    """Of a path's two ends, it is the one that had stopped then, or else had more paths in trouble."""
+    if len(stall.hosts) == 1:
+        return stall.hosts[0]
+
+    def trouble(host: str) -> tuple[bool, int]:
+        beside = by_host[host].during(stall.start, stall.end)
+        return any(each.kind == "stopped" for each in beside), len({h for each in beside for h in each.hosts})
+
+    sender, receiver = map(trouble, stall.hosts)
+    return "" if sender == receiver else stall.hosts[receiver > sender]
+
+
 class Probes:
     """`peers` gives the hosts that each one's probe talks to. `distant` ones lose packets by design.
 
@@ -144,11 +189,12 @@ class Probes:
         losses = [e for e in events if e.kind == "lost" and distant.isdisjoint(e.hosts)]
         stalls = [e for e in events if e.kind != "lost"] + list(self.pool(losses))
         stalls = sorted((s for s in stalls if s.length > COVERED), key=lambda stall: stall.start)
-        most = {host: self.most_carried(host, stalls, end) for host in machines}
-        self.stalls = [replace(stall, blame=self.blame(stall, most)) for stall in stalls]
-        self.by_place: dict[frozenset[str], list[Stall]] = {}
-        for stall in self.stalls:
-            self.by_place.setdefault(frozenset(stall.hosts), []).append(stall)
+        by_host = timelines(stalls, lambda stall: stall.hosts)
+        most = {host: self.most_carried(host, by_host[host].stalls, end) for host in machines}
+        self.stalls = [
+            replace(stall, blame=self.blame(stall, most), machine=machine_at_fault(stall, by_host)) for stall in stalls
+        ]
+        self.by_place = timelines(self.stalls, lambda stall: [frozenset(stall.hosts)])
 
     @staticmethod
     def find_failures(events: list[Stall], peers: dict[str, set[str]]) -> Iterator[tuple[float, str]]:
@@ -181,7 +227,7 @@ class Probes:
 
     def most_carried(self, host: str, stalls: list[Stall], end: float) -> float:
         seconds = self.machines[host].seconds(0, end)
-        for stall in (stall for stall in stalls if host in stall.hosts):
+        for stall in stalls:
             for at in range(int(stall.start) - 1, int(stall.end) + 2):
                 seconds.pop(at, None)
         return max(map(packet_rate, seconds.values()), default=0)
@@ -196,5 +242,5 @@ class Probes:
 
     def during(self, start: float, end: float, places: Iterable[set[str]]) -> list[Stall]:
         """A place is one machine, or the two ends of a path."""
-        there = (stall for place in places for stall in self.by_place.get(frozenset(place), ()))
-        return sorted((stall for stall in there if stall.overlaps(start, end)), key=lambda stall: stall.start)
+        there = (stall for place in places for stall in self.by_place[frozenset(place)].during(start, end))
+        return sorted(there, key=lambda stall: stall.start)

@@ -28,6 +28,24 @@ def resources(cluster: Json) -> Iterator[str]:
         yield f"The hosts with the highest {field}: {counts(dict(values.most_common(4)))}"
 
 
+def for_each_viewer(costs: Json) -> Iterator[str]:
+    yield f"Processor time for each playing viewer, in microseconds a second: {counts(costs['processor_microseconds'])}"
+    yield "Packets a second for each playing viewer, on the hosts of"
+    for roles, packets in costs["packets"].items():
+        yield f"  {roles}: {counts(packets)}"
+
+
+def machines_at_fault(split: Json, hosts: Json) -> Iterator[str]:
+    row = "  {:<28}{:<22}{:>8}{:>12}{:>13}{:>17}".format
+    if split:
+        yield row("The machine at fault", "Roles", "Stolen", "Violations", "Unexplained", "Too many frames")
+    for name, found in list(split.items())[:LISTED]:
+        roles, stolen = (hosts[name]["roles"], f"{hosts[name]['mean_stolen']:.0%}") if name in hosts else ("", "")
+        yield row(name, roles, stolen, *(f"{found[key]:,}" for key in ("all", "unexplained", "too_many_frames")))
+    if rest := list(split.values())[LISTED:]:
+        yield f"  {len(rest)} others have {sum(found['all'] for found in rest):,}"
+
+
 def edges(found: Json) -> Iterator[str]:
     row = "{:<10}{:>14}{:>10}{:>22}{:>9}{:>11}".format
     yield row("Edge", "Peak viewers", "Capacity", "Its range in 10 min", "Refused", "Handovers")
@@ -62,7 +80,7 @@ def starts(players: Json) -> Iterator[str]:
     yield f"  the seconds with most of those: {counts({f'{at} s:': n for at, n in worst})}"
 
 
-def group(name: str, players: Json) -> Iterator[str]:
+def group(name: str, players: Json, hosts: Json) -> Iterator[str]:
     hours = max(players["viewer_hours"], 0.1)
     handovers, recovery = players["handovers"], players["recovery_ms"]
     yield f"{name} players: {players['students']:,} students, {hours:,.1f} viewer-hours, {players['refused']:,} refused"
@@ -73,6 +91,7 @@ def group(name: str, players: Json) -> Iterator[str]:
     rest = [each for each in players["every_violation"] if not each["explained"]]
     places = Counter(f"{each['edge']} at {each['until'] // 10 * 10:.0f} s:" for each in rest)
     yield f"  most of them: {counts(dict(places.most_common(LISTED)))}"
+    yield from machines_at_fault(players["by_machine_at_fault"], hosts)
     yield (
         f"  failures: {recovery['viewers']:,} victims went on within {recovery['max']:.0f} ms; "
         f"{players['unexplained_outages']:,} outages with no failure"
@@ -86,8 +105,10 @@ def group(name: str, players: Json) -> Iterator[str]:
 
 
 def lines(report: Json) -> Iterator[str]:
-    sections = [resources(report["cluster"]), edges(report["edges"]), stalls(report)]
-    sections += [group(name.title(), report[name]) for name in ("distant", "near") if report[name]]
+    sections = [resources(report["cluster"]), for_each_viewer(report["for_each_viewer"])]
+    sections += [edges(report["edges"]), stalls(report)]
+    hosts = report["cluster"]["hosts"]
+    sections += [group(name.title(), report[name], hosts) for name in ("distant", "near") if report[name]]
     for section in sections:
         yield from section
         yield ""

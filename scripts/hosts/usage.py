@@ -11,6 +11,10 @@ from stalls import Machine, packet_rate, share_of_ticks
 CAPACITY = "room"
 CAPACITY_SPAN = 600
 SAMPLE_SECONDS = 4
+PACKET_COUNTERS = {
+    "protocol": ("segments_in", "segments_out", "resent"),
+    "interface": ("packets_in", "packets_out", "dropped"),
+}
 
 
 def series(samples: list[Json], start: float, end: float, *keys: str) -> list[list[Json]]:
@@ -27,16 +31,21 @@ def rise(samples: list[Json], field: str) -> float:
     return sum(new - old if new >= old else new for old, new in pairwise(values))
 
 
+def role_of(life: list[Json]) -> str:
+    return re.sub(r"-\d+$", "", life[0]["process"])
+
+
 def cluster(results: Results, machines: dict[str, Machine], start: float, end: float) -> Json:
     lives = defaultdict(list)
     hosts = {}
     for host, machine in machines.items():
         samples = results.objects(host, "samples.jsonl")
         for life in series(samples, start, end, "process", "birth"):
-            lives[re.sub(r"-\d+$", "", life[0]["process"])].append(life)
+            lives[role_of(life)].append(life)
         seconds = list(machine.seconds(0, end - start).values())
         sent = {s[0]["interface"]: rise(s, "sent") for s in series(samples, start, end, "interface")}
         hosts[host] = {
+            "roles": results.roles_on(host),
             "mean_busy": round(share_of_ticks(machine.between(0, end - start), "busy"), 2),
             "peak_busy": round(max(share_of_ticks(uses, "busy") for uses in seconds), 2),
             "mean_stolen": round(share_of_ticks(machine.between(0, end - start), "stolen"), 3),
@@ -55,6 +64,36 @@ def cluster(results: Results, machines: dict[str, Machine], start: float, end: f
             "peak_memory_bytes": max(sample["memory"] for life in all_lives for sample in life),
         }
     return {"sampled_seconds": end - start, "roles": roles, "hosts": hosts}
+
+
+def for_each_viewer(results: Results, start: float, report: Json) -> Json:
+    """What a playing viewer costs each second, over the report's span.
+
+    Packets are summed over the hosts that have the same roles. A tunnel's show at both of its interfaces.
+    """
+    viewers = report["playing_viewers"]
+    if not viewers:
+        return {"processor_microseconds": {}, "packets": {}}
+    since, until = start + report["from"], start + report["to"]
+    processor: dict[str, float] = defaultdict(float)
+    packets: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+    for host in results.folders:
+        samples = results.objects(host, "samples.jsonl")
+        times = [sample["time"] for sample in samples if since <= sample["time"] <= until]
+        if len(set(times)) < 2:
+            continue
+        viewer_seconds = viewers * (times[-1] - times[0])
+        for life in series(samples, since, until, "process", "birth"):
+            processor[role_of(life)] += 1e6 * rise(life, "cpu") / viewer_seconds
+        for key, fields in PACKET_COUNTERS.items():
+            for counters in series(samples, since, until, key):
+                for field in (field for field in fields if rise(counters, field)):
+                    name = f"{counters[0][key]} {field}"
+                    packets[results.roles_on(host)][name] += rise(counters, field) / viewer_seconds
+    return {
+        "processor_microseconds": {role: round(used, 1) for role, used in sorted(processor.items())},
+        "packets": {roles: {name: round(count, 3) for name, count in sums.items()} for roles, sums in packets.items()},
+    }
 
 
 def edges(results: Results, start: float, since: float, end: float) -> Json:

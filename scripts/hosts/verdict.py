@@ -1,6 +1,7 @@
 """The rule by which a run on separate machines passes. docs/operations.md states it."""
 
-from collections import Counter
+import re
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import partial
 
@@ -8,6 +9,10 @@ from results import Json
 from stalls import SENT_AHEAD, Probes, Stall
 
 MOST_TOUCHED = 0.05
+TOLERANCE_PERCENT = 5
+# In place of a machine at fault.
+ONE_PATH = "(either end of a path)"
+NO_STALL = "(no stall)"
 
 
 @dataclass(frozen=True)
@@ -53,7 +58,23 @@ def explain(violation: Json, player: str, layout: Layout, probes: Probes) -> Jso
         "host": player,
         "stall": describe(stalls[0]) if stalls else None,
         "explained": bool(stalls) and not stalls[0].blame,
+        "at_fault": (stalls[0].machine or ONE_PATH) if stalls else NO_STALL,
     }
+
+
+def has_too_many_frames(violation: Json) -> bool:
+    errors = re.findall(r"([+-][\d.]+)% (?:from nominal|by count)", violation["text"])
+    return violation["promise"] == "rate" and max(map(float, errors), default=0) >= TOLERANCE_PERCENT
+
+
+def by_machine(violations: list[Json]) -> Json:
+    """The machine with most comes first."""
+    split: dict[str, Counter[str]] = defaultdict(Counter)
+    for each in violations:
+        split[each["at_fault"]].update(
+            all=1, unexplained=int(not each["explained"]), too_many_frames=int(has_too_many_frames(each))
+        )
+    return dict(sorted(split.items(), key=lambda item: -item[1]["all"]))
 
 
 def tally(report: Json, violations: list[Json]) -> Json:
