@@ -10,3 +10,6 @@
 
 The seeds are fixed here, before any run: 9811 for the rehearsal, and 9812 for the night. The night lasts 860 s, with TLS.
 The busiest stream server is killed at 600 s, the busiest replica at 620 s, and the busiest edge is frozen at 640 s.
+
+The first rehearsal did not reach the limit, and showed that a tunnel joins the packets for one peer. So a second, with seed 9813, asks **whether the limit depends on the number of peers**:
+one edge is raised to 14,000 viewers from eight generators, on ten machines.

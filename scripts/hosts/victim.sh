@@ -40,13 +40,15 @@ stored() {
 
 # "LOAD NODE" for each of this host's nodes that answers, or "LOAD ZONE" for each of its edges.
 own_loads() {
-  local name candidate
-  awk -v host="$host" -v role="$role" '
+  local candidates names
+  candidates=$(awk -v host="$host" -v role="$role" '
     $3 == host && $2 == role { print $1, $1 }
-    $3 == host && $2 == "edge" && role == "zone" && $6 != "-" { print $1, $6 }' "$bundle/processes" |
-    while read -r name candidate; do
-      { "$bundle/host.sh" convoy stats "$name" || true; } | sed -nE "s/.*\"load\":([^,}]+).*/\1 $candidate/p"
-    done
+    $3 == host && $2 == "edge" && role == "zone" && $6 != "-" { print $1, $6 }' "$bundle/processes")
+  [[ $candidates ]] || return 0
+  mapfile -t names < <(cut -d' ' -f1 <<<"$candidates")
+  # It prints a line for each name, in their order.
+  { "$bundle/host.sh" convoy stats "${names[@]}" || true; } | paste -d' ' <(echo "$candidates") - |
+    sed -nE 's/^\S+ (\S+) .*"load":([^,}]+).*/\2 \1/p'
 }
 
 sleep_until $((time - 4))
