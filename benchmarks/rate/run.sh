@@ -50,6 +50,7 @@ for ms in 250 350; do
 done
 row nodes-blackout brief 400 90 5000 clean --nodes rtt=1,blackout=250/15
 row nodes-loss brief 400 90 5000 clean --nodes rtt=1,loss=1
+RESHAPE=lone_and_crowded row stalls study 1500 135 128 "rtt=2,stalls=$(dirname "$0")/stalls.csv"
 row wifi brief 900 215 5000 wifi
 row wifi study 900 255 5000 wifi
 row thin brief 1000 195 128 rtt=40,loss=0.5

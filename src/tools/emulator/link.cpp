@@ -20,6 +20,11 @@ const Profile& or_clean(const Profile& profile, std::uint64_t seed) {
   return boost::random::bernoulli_distribution<>(profile.share)(random) ? profile : clean;
 }
 
+const RecordedPath* draw_path(const Recording& recording, Random& random) {
+  if (recording.paths.empty()) return nullptr;
+  return &recording.paths[random() % recording.paths.size()];
+}
+
 }  // namespace
 
 Link::Recurrence::Recurrence(Spell spell, Gaps gaps, Time now, Random& random)
@@ -49,7 +54,8 @@ Link::Link(const Profile& profile, Time now, std::uint64_t seed)
       outages_(profile_.outages, Recurrence::Gaps::kRandom, now, random_),
       holds_(profile_.holds, Recurrence::Gaps::kEven, now, random_),
       blackouts_(profile_.blackouts, Recurrence::Gaps::kEven, now, random_),
-      fades_(fades_of(profile_), Recurrence::Gaps::kRandom, now, random_) {}
+      fades_(fades_of(profile_), Recurrence::Gaps::kRandom, now, random_),
+      recorded_(draw_path(profile_.stalls, random_)) {}
 
 std::optional<Time> Link::carry(Time now, Direction direction, std::size_t bytes) {
   if (blackouts_.end_at(now, random_) > now || fades_.end_at(now, random_) > now ||
@@ -60,6 +66,11 @@ std::optional<Time> Link::carry(Time now, Direction direction, std::size_t bytes
   const bool down = direction == Direction::kDown;
   Lane& lane = down ? down_ : up_;
   Time sent = std::max(now, held_until_);
+  if (recorded_ != nullptr) {
+    const Duration moment = now.time_since_epoch() % profile_.stalls.period;
+    if (recorded_->lost.left_at(moment) > 0s) return std::nullopt;
+    sent = std::max(sent, now + (down ? recorded_->held_down : recorded_->held_up).left_at(moment));
+  }
   if (const double rate = down ? profile_.down_bits_per_second : profile_.up_bits_per_second;
       rate > 0) {
     if (lane.busy_until - sent > profile_.queue) return std::nullopt;

@@ -48,6 +48,7 @@ class Link {
   Recurrence holds_;
   Recurrence blackouts_;
   Recurrence fades_;
+  const RecordedPath* recorded_;  // Or none.
   Time held_until_;
   Lane down_;
   Lane up_;

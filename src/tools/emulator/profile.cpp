@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <map>
 #include <regex>
 #include <sstream>
@@ -46,6 +47,14 @@ Spell spell(const std::string& item, const std::string& text) {
   return spell;
 }
 
+Recording recording(const std::string& item, const std::string& file) try {
+  std::ifstream input(file);
+  if (!input) throw std::invalid_argument("cannot read that file");
+  return read_recording(input);
+} catch (const std::invalid_argument& error) {
+  refuse(item, error.what());
+}
+
 void change(Profile& profile, const std::string& item) {
   const std::string key = item.substr(0, item.find('='));
   const std::string value = item.substr(std::min(key.size() + 1, item.size()));
@@ -71,10 +80,12 @@ void change(Profile& profile, const std::string& item) {
     profile.holds = spell(item, value);
   } else if (key == "blackout") {
     profile.blackouts = spell(item, value);
+  } else if (key == "stalls") {
+    profile.stalls = recording(item, value);
   } else {
     refuse(item,
            "expected clean, fibre, wifi, mobile or weak first, and then KEY=VALUE, where KEY is "
-           "rtt, jitter, loss, faded, down, up, queue, outage, hold, blackout or share");
+           "rtt, jitter, loss, faded, down, up, queue, outage, hold, blackout, stalls or share");
   }
 }
 

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/core/time.h"
+#include "tools/emulator/recording.h"
 
 namespace convoy::emulator {
 
@@ -23,9 +24,10 @@ struct Profile {
   double down_bits_per_second = 0;  // 0 for no limit.
   double up_bits_per_second = 0;
   Duration queue{};
-  Spell outages;    // Hold packets. They come at random, so two may be close.
-  Spell holds;      // Hold packets. They come exactly `every` apart, from a random moment.
-  Spell blackouts;  // Likewise, but lose them.
+  Spell outages;     // Hold packets. They come at random, so two may be close.
+  Spell holds;       // Hold packets. They come exactly `every` apart, from a random moment.
+  Spell blackouts;   // Likewise, but lose them.
+  Recording stalls;  // Each link replays one of its paths, in step with the others that drew it.
 };
 
 // A profile's name, or changes to `clean`, or a name and changes: "wifi", "rtt=100",

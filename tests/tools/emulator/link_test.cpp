@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+#include <sstream>
+
 namespace convoy::emulator {
 namespace {
 
@@ -88,6 +91,47 @@ TEST(Link, HoldsAndBlackoutsComeAtEvenIntervals) {
   EXPECT_NEAR(send_every("blackout=250/30", 1ms, 300s).lost, 2500, 10);
 }
 
+Recording recording_of(const std::string& rows) {
+  std::istringstream input("path,time,ms,kind\n" + rows);
+  return read_recording(input);
+}
+
+TEST(Link, ReplaysARecordedPathAgainAndAgain) {
+  const Profile profile{
+      .stalls = recording_of("a,1,400,down\na,1.1,100,down\na,1.3,500,down\na,5,300,up\n"
+                             "a,9.5,200,lost\n")};
+  Link link(profile, kStart, 7);
+  for (const Time lap : {kStart, kStart + 10s}) {
+    EXPECT_EQ(link.carry(lap + 999ms, Direction::kDown, 100), lap + 999ms);
+    EXPECT_EQ(link.carry(lap + 1250ms, Direction::kDown, 100), lap + 1400ms);
+    EXPECT_EQ(link.carry(lap + 1250ms, Direction::kUp, 100), lap + 1250ms);
+    EXPECT_EQ(link.carry(lap + 1350ms, Direction::kDown, 100), lap + 1800ms);
+    EXPECT_EQ(link.carry(lap + 5100ms, Direction::kUp, 100), lap + 5300ms);
+    EXPECT_EQ(link.carry(lap + 9600ms, Direction::kUp, 100), std::nullopt);
+    EXPECT_EQ(link.carry(lap + 9700ms, Direction::kDown, 100), lap + 9700ms);
+  }
+}
+
+TEST(Link, LinksDrawAmongTheRecordedPaths) {
+  const Profile profile{.stalls = recording_of("a,0,300,down\nb,0,600,down\n")};
+  std::set<std::optional<Time>> arrivals;
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    arrivals.insert(Link(profile, kStart, seed).carry(kStart, Direction::kDown, 100));
+  }
+  EXPECT_THAT(arrivals, testing::ElementsAre(kStart + 300ms, kStart + 600ms));
+}
+
+TEST(Recording, AMistakeIsNamed) {
+  for (const auto& [rows, named] : std::vector<std::pair<std::string, std::string>>{
+           {"", "no stall"},
+           {"a,1,300,sideways\n", "line 2 is not"},
+           {"a,0,0,down\n", "line 2 is not"},
+           {"a,2,300,up\nb,1,300,up\n", "line 3 goes back"}}) {
+    EXPECT_THAT([rows = rows] { recording_of(rows); },
+                testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(named)));
+  }
+}
+
 TEST(Profile, AMistakeIsNamed) {
   for (const auto& [text, named] :
        std::vector<std::pair<std::string, std::string>>{{"wfii", "wfii"},
@@ -97,6 +141,7 @@ TEST(Profile, AMistakeIsNamed) {
                                                         {"loss=99", "0 to 50"},
                                                         {"hold=250", "MS/SECONDS"},
                                                         {"hold=2000/1", "shorter"},
+                                                        {"stalls=", "cannot read"},
                                                         {"jitter=5", "jitter exceeds"},
                                                         {"down=5", "queue"}}) {
     EXPECT_THAT([text = text] { parse_profile(text); },
