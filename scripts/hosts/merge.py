@@ -114,14 +114,7 @@ def layout_of(results: Results) -> verdict.Layout:
     return verdict.Layout(host_of, [stores[i : i + size] for i in range(0, len(stores), size)])
 
 
-def judge_players(report: Json, examples: dict[str, list[Json]], layout: verdict.Layout, probes: Probes) -> Json:
-    """`examples` has all that the report counts, by the players' host."""
-    violations = [
-        verdict.explain(each, host, layout, probes)
-        for host, found in examples.items()
-        for each in found
-        if each["promise"] != "fraction"
-    ]
+def judge_players(report: Json, violations: list[Json]) -> Json:
     violations.sort(key=lambda each: float(each["time"]))
     kept = ("students", "refused", "violations", "rate_violations", "first_frame_ms", "slow_starts",
             "recovery_ms", "failures", "in_own_zone", "excused_by_failures", "unexplained_outages",
@@ -150,20 +143,34 @@ def merge(options: argparse.Namespace, flags: list[str], scratch: Path, pool: Th
     groups = {"near": [h for h in parts if h not in results.distant], "distant": [h for h in parts if h in results.distant]}
     whole = pool.submit(report_of, files_of(parts), faults + flags)
     text = None if options.json else pool.submit(convoy_report, files_of(parts), faults + flags)
-    of_group = {name: pool.submit(report_of, files_of(hosts), faults) for name, hosts in groups.items() if hosts}
+    of_group = {
+        name: whole if len(hosts) == len(parts) else pool.submit(report_of, files_of(hosts), faults)
+        for name, hosts in groups.items()
+        if hosts
+    }
     of_host = {host: pool.submit(report_of, parts[host], [*faults, f"--examples={2**31}"]) for host in parts}
 
-    report = whole.result()
+    cluster = usage.cluster(results, probes.machines, start, end)
+    layout = layout_of(results)
+    violations = {
+        host: [
+            verdict.explain(each, host, layout, probes)
+            for each in found.result()["examples"]
+            if each["promise"] != "fraction"
+        ]
+        for host, found in of_host.items()
+    }
+    report = dict(whole.result())
     for name, hosts in groups.items():
-        examples = {host: of_host[host].result()["examples"] for host in hosts}
-        report[name] = judge_players(of_group[name].result(), examples, layout_of(results), probes) if hosts else None
+        own = [each for host in hosts for each in violations[host]]
+        report[name] = judge_players(of_group[name].result(), own) if hosts else None
     gaps = gaps_in(results, probes, report, options.failed_hosts, zone)
     report |= {
         "verdict": verdict.decide(report, report["near"], report["distant"], gaps),
         "failed_hosts": [{"time": round(time, 3), "host": host} for time, host in probes.failures],
         "stalls": [vars(stall) | {"text": verdict.describe(stall)} for stall in probes.stalls],
         "over_sim": over_sim(report, options.sim) if options.sim else None,
-        "cluster": usage.cluster(results, probes.machines, start, end),
+        "cluster": cluster,
         "for_each_viewer": usage.for_each_viewer(results, start, report),
         "edges": usage.edges(results, start, start + report["from"], end),
     }
