@@ -74,7 +74,7 @@ def by_machine(violations: list[Json]) -> Json:
         split[each["at_fault"]].update(
             all=1, unexplained=int(not each["explained"]), too_many_frames=int(has_too_many_frames(each))
         )
-    return dict(sorted(split.items(), key=lambda item: -item[1]["all"]))
+    return {name: split[name] for name, _ in Counter(each["at_fault"] for each in violations).most_common()}
 
 
 def tally(report: Json, violations: list[Json]) -> Json:

@@ -17,13 +17,14 @@ encoded() { printf %s "$1" | base64 --wrap=0; }
 
 # etcd VERB JSON tries each member, as an earlier fault may have hit one. A bare host has no curl.
 etcd() {
-  local members member answer
+  local members turn answer
   mapfile -t members < <(awk '$2 == "etcd" { print $3 "/" $4 }' "$bundle/processes")
-  for member in "${members[@]}" "${members[@]}" "${members[@]}"; do
+  for turn in {0..14}; do
     # shellcheck disable=SC2016
     answer=$(printf 'POST /v3/kv/%s HTTP/1.0\r\nContent-Length: %s\r\n\r\n%s' "$1" "${#2}" "$2" |
-      timeout 2 bash -c 'exec 3<>"/dev/tcp/$0" && cat >&3 && cat <&3' "$member") || continue
+      timeout 2 bash -c 'exec 3<>"/dev/tcp/$0" && cat >&3 && cat <&3' "${members[turn % ${#members[@]}]}") || true
     if [[ $answer == HTTP/1.?" 200"* ]]; then echo "$answer" && return; fi
+    sleep 0.1
   done
   echo "victim.sh: etcd does not answer" >&2
   return 2
@@ -51,9 +52,9 @@ own_loads() {
     sed -nE 's/^\S+ (\S+) .*"load":([^,}]+).*/\2 \1/p'
 }
 
-sleep_until $((time - 4))
+sleep_until $((time - 5))
 store loads "$(own_loads)"
-sleep_until $((time - 2))
+sleep_until $((time - 3))
 for _ in {1..20}; do
   choice=$(stored loads | awk 'NF { sum[$2] += $1 } END { for (each in sum) print sum[each], each }' |
     sort --general-numeric-sort | awk 'END { print $2 }')

@@ -35,4 +35,12 @@ wait $!
   .recovery_ms.viewers > 0 and (.run.faults | length) >= 6 and .verdict.result == "pass"'
 "$scripts/merge.sh" results --json | jq --exit-status '
   .recovery_ms.viewers > 0 and .cluster.roles.stream.processes == 3 and (.cluster.hosts | length) == 3
-  and .cluster.roles.probe.processes == 3 and .verdict.result == "pass" and .connections_opened > 0'
+  and .cluster.roles.probe.processes == 3 and .verdict.result == "pass" and .connections_opened > 0
+  and (.run.faults | map(.role)) == ["edge"]
+  and .for_each_viewer.processor_microseconds.edge > 0
+  and .for_each_viewer.packets["store+stream+edge"]["tcp segments_out"] > 0'
+
+# A planned fault that was not made leaves no result.
+rm results/*/made
+{ "$scripts/merge.sh" results --json || (($? == 2)); } | jq --exit-status '
+  .verdict == {result: "no result", reasons: ["the fault 6:kill:edge was planned and not made"]}'

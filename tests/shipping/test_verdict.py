@@ -104,6 +104,33 @@ class Explaining(unittest.TestCase):
         self.assertEqual(seen.stalls, [])
 
 
+class Splitting(unittest.TestCase):
+    @staticmethod
+    def split(events: list[tuple], text: str = "-5.40% from nominal at the socket by pace and -5.2% by count") -> dict:
+        violation = {"promise": "rate", "time": 20.2, "until": 30.2, "path": ["e1:7400"], "text": text}
+        return verdict.by_machine([verdict.explain(violation, "p1", LAYOUT, probes(events))])
+
+    def test_a_paths_stall_belongs_to_the_end_that_is_in_more_trouble(self) -> None:
+        held = ("p1", "held", 30, 400, "e1")
+        for beside, machine in [
+            ([], verdict.ONE_PATH),
+            ([("p2", "held", 30.1, 300, "e1")], "e1"),
+            ([("e2", "held", 30.1, 300, "p1")], "p1"),
+            ([("p2", "held", 40, 300, "e1")], verdict.ONE_PATH),
+            ([("p2", "held", 30.1, 300, "e1"), ("p1", "stopped", 30, 300, "0")], "p1"),
+        ]:
+            self.assertEqual(list(self.split([held, *beside])), [machine], beside)
+
+    def test_unexplained_and_overfull_windows_are_counted_apart(self) -> None:
+        self.assertEqual(self.split([STOPPED]), {"e1": {"all": 1, "unexplained": 0, "too_many_frames": 0}})
+        overfull = self.split([], "+4.90% from nominal at the socket by pace and +5.2% by count")
+        self.assertEqual(overfull, {verdict.NO_STALL: {"all": 1, "unexplained": 1, "too_many_frames": 1}})
+
+    def test_a_long_stall_is_found_behind_later_short_ones(self) -> None:
+        seen = probes([("e1", "stopped", 15, 6000, "0"), ("e1", "stopped", 16, 300, "1")])
+        self.assertEqual([stall.start for stall in seen.during(20.2, 30.2, [{"e1"}])], [15])
+
+
 class Deciding(unittest.TestCase):
     @staticmethod
     def result(counted: int, listed: int, refused: int = 0, gaps: tuple = ()) -> str:
