@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -275,8 +276,8 @@ class InAFolder(unittest.TestCase):
         stand_in.chmod(0o755)
         self.restart_with_mount(f"--bind {stand_in} /usr/bin/ffprobe")
 
-    def restart_with_mount(self, arguments):
-        launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", f'mount {arguments} && exec "$@"', "sh"]
+    def restart_with_mount(self, arguments, outer=()):
+        launcher = [*outer, "unshare", "--map-root-user", "--mount", "sh", "-c", f'mount {arguments} && exec "$@"', "sh"]
         if subprocess.run([*launcher, "true"]).returncode != 0:
             self.skipTest("this user may not mount")
         self.restart(launcher=launcher)
@@ -295,6 +296,41 @@ class InAFolder(unittest.TestCase):
         wait_until("an attempt", lambda: self.counted(self.studio, "failed_conversions") or self.ask("GET", upload).json["state"] == "failed")
         self.restart()
         self.assertEqual(self.outcome(upload)["state"], "done")
+
+    def restart_with_one_slow_piece(self):
+        """Its FFmpeg waits for ever in the second of a recording's pieces. It makes one at a time."""
+        real, stand_in = self.folder / "real-ffmpeg", self.folder / f"ffmpeg-{self.course}"
+        shutil.copy("/usr/bin/ffmpeg", real)
+        stand_in.write_text('#!/bin/sh\ncase "$*" in *pieces/1/*) exec sleep 600 ;; esac\nexec /usr/bin/ffplay "$@"\n')
+        stand_in.chmod(0o755)
+        one_core = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]
+        self.restart_with_mount(f"--bind {real} /usr/bin/ffplay && mount --bind {stand_in} /usr/bin/ffmpeg", one_core)
+        upload = self.upload(self.record("-f lavfi -i testsrc=s=32x32:r=5 -t 76 -g 5 -pix_fmt yuv420p -f mp4"))
+        wait_until("the first piece", lambda: self.counted(self.studio, "converted_pieces") == 1)
+        return upload
+
+    def test_a_killed_studio_loses_only_the_piece_that_it_was_making(self):
+        upload = self.restart_with_one_slow_piece()
+        self.restart()
+        outcome = self.outcome(upload)
+        self.assertEqual((outcome["state"], outcome["findings"], self.counted(self.studio, "converted_pieces")), ("done", [], 3))
+        self.assertEqual(self.overview()["lectures"][0]["frames"], 76 * 25)
+
+    def test_an_idle_studio_makes_the_pieces_that_another_has_not_begun(self):
+        upload = self.restart_with_one_slow_piece()
+        wait_until("the second to be begun", lambda: len(self.pieces_of(upload)) == 3)
+        helper = self.start_studio("b")
+        wait_until("the last two", lambda: self.counted(helper, "converted_pieces") == 2)
+        helper.kill()
+        self.restart()
+        self.assertEqual((self.outcome(upload)["state"], self.counted(self.studio, "converted_pieces")), ("done", 1))
+        wait_until("the pieces to go", lambda: not self.pieces_of(upload))
+
+    def pieces_of(self, upload):
+        folder = self.folder / "cluster/library/pieces" / upload.split("/")[-1]
+        with contextlib.suppress(FileNotFoundError):
+            return os.listdir(folder)
+        return []
 
     def test_a_studio_leaves_a_job_to_its_living_twin(self):
         twin = self.start_studio("a")
@@ -647,6 +683,9 @@ class InABucket(InAFolder):
         wait_until("the copies to wait", lambda: self.counted(self.studio, "failed_copies"), seconds=30)
         (disk / "filler").unlink()
         self.assertEqual(self.outcome(begun)["state"], "done")
+
+    def pieces_of(self, upload):
+        return self.store.keys(f"pieces/{upload.split('/')[-1]}/")
 
     def meddle(self, fault):
         """Restarts the studio behind a Meddler."""

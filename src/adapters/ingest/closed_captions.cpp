@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <boost/regex.hpp>
 #include <map>
+#include <set>
 #include <sstream>
 #include <utility>
 
@@ -213,6 +214,30 @@ std::multimap<std::int64_t, std::string> scc_lines(const std::string& text) {
   return lines;
 }
 
+// Adds those that the pictures carry. Returns whether they also carry words in CEA-708.
+bool read_pairs(const fs::path& pictures, Channels& channels) {
+  if (read_file(pictures).find("GA94") == std::string::npos) return false;
+  const fs::path samples = pictures.parent_path() / "samples";
+  const auto packets = copy_packets(captions_input(pictures), 1, samples).packets;
+  const std::string bytes = read_file(samples);
+  const auto byte = [&](std::size_t at) -> unsigned {
+    return static_cast<unsigned char>(bytes.at(at));
+  };
+  bool has_708 = false;
+  for (std::size_t begin = 0; const ListedPacket& packet : packets) {
+    // A byte tells whether the next two are valid, and of which field, or of CEA-708.
+    for (std::size_t at = begin; at + 3 <= begin + packet.bytes; at += 3) {
+      if ((byte(at) & 4U) == 0) continue;
+      const unsigned field = byte(at) & 3U;
+      has_708 |= field == 2 && (byte(at + 1) & 0x7FU) >= 'A';
+      if (field >= 2) continue;
+      channels.add(field, {frame_at(packet.shown_at), byte(at + 1) << 8U | byte(at + 2)});
+    }
+    begin += packet.bytes;
+  }
+  return has_708;
+}
+
 }  // namespace
 
 bool is_scc(const std::string& text) {
@@ -233,26 +258,11 @@ Cues read_scc(const std::string& text, const fs::path& scratch, Warnings& warnin
   return services.front().read();
 }
 
-std::vector<CaptionService> find_closed_captions(const fs::path& pictures, Frame frames) {
-  if (read_file(pictures).find("GA94") == std::string::npos) return {};
-  const fs::path folder = pictures.parent_path();
-  const auto packets = copy_packets(captions_input(pictures), 1, folder / "samples").packets;
-  const std::string bytes = read_file(folder / "samples");
-  const auto byte = [&](std::size_t at) -> unsigned {
-    return static_cast<unsigned char>(bytes.at(at));
-  };
+std::vector<CaptionService> find_closed_captions(const fs::path& folder, Frame frames) {
   Channels channels;
   bool has_708 = false;
-  for (std::size_t begin = 0; const ListedPacket& packet : packets) {
-    // A byte tells whether the next two are valid, and of which field, or of CEA-708.
-    for (std::size_t at = begin; at + 3 <= begin + packet.bytes; at += 3) {
-      if ((byte(at) & 4U) == 0) continue;
-      const unsigned field = byte(at) & 3U;
-      has_708 |= field == 2 && (byte(at + 1) & 0x7FU) >= 'A';
-      if (field >= 2) continue;
-      channels.add(field, {frame_at(packet.shown_at), byte(at + 1) << 8U | byte(at + 2)});
-    }
-    begin += packet.bytes;
+  for (const fs::path& pictures : std::set<fs::path>(fs::directory_iterator(folder), {})) {
+    has_708 |= read_pairs(pictures, channels);
   }
   auto services = channels.services(static_cast<double>(frames) / kFramesPerSecond, folder);
   // It is nearly always a copy of the others.

@@ -11,9 +11,8 @@ struct CaptionService {
   std::function<Cues()> read;  // Throws with a reason for the operator.
 };
 
-// Those that have words, in the pictures of a file that transcode() made. It works beside the file.
-std::vector<CaptionService> find_closed_captions(const std::filesystem::path& pictures,
-                                                 Frame frames);
+// Those that have words, in the folder of pictures that transcode() made. It works there.
+std::vector<CaptionService> find_closed_captions(const std::filesystem::path& folder, Frame frames);
 
 // SCC is a file of CEA-608's codes. Only its first channel is read. Throws, naming the line.
 bool is_scc(const std::string& text);

@@ -9,6 +9,7 @@
 #include "adapters/ingest/chapters.h"
 #include "adapters/ingest/closed_captions.h"
 #include "adapters/ingest/fingerprint.h"
+#include "adapters/ingest/pieces.h"
 #include "adapters/ingest/recording.h"
 #include "adapters/ingest/text.h"
 #include "adapters/ingest/trimmed_captions.h"
@@ -40,6 +41,16 @@ void require_not_binned(const Lecture& lecture) {
   throw std::runtime_error("its teacher has removed it, and it is deleted unless they undo that");
 }
 
+Source survey_for(const IngestRequest& request, const std::filesystem::path& scratch,
+                  Warnings& warnings) {
+  // FFmpeg counts the cores that it may run on, and knows of no quota.
+  const bool rationed = request.threads == 0 && std::isfinite(quota_of_cores());
+  const Crew crew = request.crew ? *request.crew : share_of_machine(1);
+  Source source = survey(request.file, request.tracks, scratch, warnings, crew);
+  source.threads = rationed ? usable_cores() : request.threads;
+  return source;
+}
+
 // A request, checked and converted, with its files in a draft. The quick checks come first.
 class Changes {
  public:
@@ -54,10 +65,7 @@ class Changes {
 
   void convert(Frame usual_key_interval, const Progress& progress) {
     digest_ = Fingerprint::of(request_.file).digest;
-    Source source = survey(request_.file, request_.tracks, draft_.path(), warnings_);
-    // FFmpeg counts the cores that it may run on, and knows of no quota.
-    const bool rationed = request_.threads == 0 && std::isfinite(quota_of_cores());
-    source.threads = rationed ? usable_cores() : request_.threads;
+    const Source source = survey_for(request_, draft_.path(), warnings_);
     check_captions_against(source.frames);
     for (const Track& track : source.subtitles) {
       extract(fmt::format("subtitle track {}", track.number), track.language, source.frames,
@@ -68,7 +76,7 @@ class Changes {
                                 draft_.path(), part_of(progress, 0, kConvertingShare), warnings_);
     if (source.picture) {
       for (const auto& service :
-           find_closed_captions(draft_.path() / kClosedCaptionsFile, source.frames)) {
+           find_closed_captions(draft_.path() / kClosedCaptionsFolder, source.frames)) {
         extract(service.name, "und", source.frames, service.read);
       }
     }
@@ -217,6 +225,15 @@ Ingested ingest(const Storage& storage, const IngestRequest& request, const Prog
   lecture.id = storage.publish(changes.draft(), lecture);
   if (progress) progress(1);
   return {std::move(lecture), std::move(changes.warnings())};
+}
+
+void help_to_ingest(const IngestRequest& request, const std::filesystem::path& scratch) {
+  Warnings for_the_one_who_is_helped;
+  const Source source = survey_for(request, scratch, for_the_one_who_is_helped);
+  const Frame key_interval = request.key_interval.value_or(kKeyInterval);
+  if (cut_into_pieces(source, key_interval).size() < 2) return;
+  const std::vector<Rung> ladder = choose_ladder(source, for_the_one_who_is_helped);
+  help_with_pieces(PicturePass(source, ladder, key_interval, for_the_one_who_is_helped), scratch);
 }
 
 Ingested amend(const Storage& storage, LectureId id, const IngestRequest& request,

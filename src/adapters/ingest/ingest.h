@@ -28,7 +28,8 @@ struct IngestRequest {
   std::vector<std::string> removed_languages;
   std::optional<Frame> key_interval;
   TrackChoice tracks;
-  std::size_t threads = 0;  // For each decoder and encoder. 0 suits one recording on all the cores.
+  std::size_t threads = 0;  // For a recording in one piece. 0 suits one that has all the cores.
+  std::optional<Crew> crew;  // By default the whole machine.
   LectureId id = 0;         // For a new lecture: one that was claimed for it, or 0.
 };
 
@@ -41,6 +42,9 @@ struct Ingested {
 // may throw. On any failure it throws, and has added nothing unless the error is UnknownOutcome.
 Ingested ingest(const Storage& storage, const IngestRequest& request, const Progress& progress = {},
                 const std::function<void(const Lecture&)>& last_check = {});
+
+// Makes pieces for the crew's store, from which an ingest() of the same request takes them.
+void help_to_ingest(const IngestRequest& request, const std::filesystem::path& scratch);
 
 // Changes a lecture in one step, under its id. It fails as `ingest` does.
 Ingested amend(const Storage& storage, LectureId id, const IngestRequest& request,

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <cmath>
+
+#include "adapters/media/in_parallel.h"
 
 namespace convoy::media {
 namespace {
@@ -36,19 +39,19 @@ Size within(Size size, int longer_side) {
   return scaled(size, static_cast<double>(longer_side) / size.longer_side());
 }
 
-// Shrinks key frames from all over the recording, enlarges them again, and counts what changed.
-bool loses_detail(const Source& source, Size smaller) {
+// Shrinks key frames from all over that part, enlarges them again, and counts what changed.
+bool loses_detail_in(Span part, const Source& source, Size smaller, std::size_t threads) {
   const Size size = source.picture->shown;
   const std::string filters = fmt::format(
-      "select='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),{0})',"
+      "trim=end={6},select='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),{0})',"
       "scale={1}:{2},format=gray,setsar=1,split[whole][copy];"
       "[copy]scale={3}:{4},scale={1}:{2},setsar=1[blurred];"
       "[whole][blurred]blend=difference,lut=y='gt(val,{5})*255',signalstats,"
       "metadata=print:key=lavfi.signalstats.YAVG:file=-",
       source.frames / kDetailSamples / kFramesPerSecond, size.width, size.height, smaller.width,
-      smaller.height, kLostDetailLevel);
+      smaller.height, kLostDetailLevel, part.end);
   Arguments arguments{"-skip_frame", "nokey", "-max_error_rate", "1"};
-  append(arguments, source.input());
+  append(arguments, source.input_from(part.begin, threads));
   append(arguments, {"-map", fmt::format("0:{}", source.picture->stream), "-vf", filters});
   append(arguments, {"-f", "null", "-"});
   double most = 0;
@@ -56,6 +59,17 @@ bool loses_detail(const Source& source, Size smaller) {
     most = std::max(most, number_after(line, "YAVG=").value_or(0));
   });
   return most / 255 * size.width * size.height >= kLostDetailPixels;
+}
+
+bool loses_detail(const Source& source, Size smaller) {
+  const Spans parts = source.parts();
+  const std::size_t threads = parts.size() == 1 ? source.threads : 1;
+  std::atomic<bool> loses = false;
+  const auto look = [&](std::size_t part) {
+    if (!loses && loses_detail_in(parts[part], source, smaller, threads)) loses = true;
+  };
+  in_parallel(parts.size(), look, source.processes());
+  return loses;
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include "adapters/ingest/extras.h"
 #include "adapters/media/frame_file.h"
+#include "adapters/media/in_parallel.h"
 
 namespace convoy::media {
 namespace {
@@ -95,9 +96,14 @@ Recording make_recording(const Source& source, Frame key_interval, const fs::pat
     recording.renditions.push_back(write_rendition(recording, sound, {}, {}, folder));
     return recording;
   }
-  for (std::size_t rung = 0; rung < ladder.size(); ++rung) {
-    StoredRendition rendition =
+  std::vector<StoredRendition> written(ladder.size());
+  const auto write = [&](std::size_t rung) {
+    written[rung] =
         write_rendition(recording, sound, files.pictures[rung], ladder[rung].size, folder);
+  };
+  in_parallel(ladder.size(), write, source.processes());
+  for (std::size_t rung = 0; rung < ladder.size(); ++rung) {
+    StoredRendition& rendition = written[rung];
     const bool lower = ladder[rung].ceiling_kbit_s < ladder.front().ceiling_kbit_s;
     if (!lower || rendition.peak_bits_per_second <=
                       kWorthwhileShare * recording.renditions.back().peak_bits_per_second) {

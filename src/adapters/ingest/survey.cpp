@@ -49,6 +49,7 @@ struct Scan {
   ProgramResult result;
   double overlap = 0;  // The most sound that has one time, in seconds.
   Spans zeros;         // In the sound's packets.
+  std::vector<double> keys;  // Of the picture. None if its clock ever stands still or goes back.
 };
 
 // Asks FFmpeg itself, so that the times are those that it will use when it converts.
@@ -78,6 +79,7 @@ Scan scan_packets(Source& source) {
       source.picture_spans = shown_spans(passages, {{0, kAnyGapSeconds}});
     }
     source.first_key_seconds = shown_at(passages, timeline.first_key(0));
+    if (timeline.piles(0).empty()) scan.keys = timeline.keys(0);
   }
   if (source.sound) {
     const int stream = source.picture ? 1 : 0;
@@ -293,6 +295,14 @@ void warn_of_late_tracks(const Source& source, const Headers& headers, const Sca
   }
 }
 
+// Whether FFmpeg can begin in its middle, and gives each picture the time that it otherwise would.
+bool can_be_entered(const Source& source, const Headers& headers) {
+  const bool indexed = headers.format == "matroska,webm" ||
+                       (headers.format.starts_with("mov,") && !is_mp4_in_fragments(source.file));
+  return indexed && source.picture && !source.picture->edited &&
+         source.picture->passages.empty() && !source.damaged;
+}
+
 void warn_of_gaps(const Source& source, Warnings& warnings) {
   if (!source.sound) return;
   const Spans everything = anything_in(source);
@@ -304,15 +314,41 @@ void warn_of_gaps(const Source& source, Warnings& warnings) {
 
 }  // namespace
 
-Arguments Source::input() const {
+Arguments Source::input_from(double seconds, std::size_t decoders) const {
   Arguments arguments{"-dts_delta_threshold", fmt::format("{}", longest_gap_seconds)};
-  append(arguments, {"-threads", std::to_string(threads)});
+  append(arguments, {"-threads", std::to_string(decoders)});
+  if (seconds > 0) {
+    append(arguments,
+           {"-copyts", "-start_at_zero", "-noaccurate_seek", "-ss", fmt::format("{:.6f}", seconds)});
+  }
   append(arguments, input_arguments(file));
   return arguments;
 }
 
+std::size_t Source::processes() const {
+  // As measured, with every rendition.
+  constexpr std::uint64_t kProcessBytes = 100 << 20;
+  constexpr std::uint64_t kBytesPerPixel = 130;
+  const std::uint64_t each =
+      kProcessBytes + kBytesPerPixel * picture->shown.width * picture->shown.height;
+  return std::clamp<std::size_t>(crew.memory_bytes / each, 1, crew.cores);
+}
+
+Spans Source::parts() const {
+  constexpr double kMostParts = 16;
+  constexpr double kShortestSeconds = 60;
+  const double length = std::max(kShortestSeconds, frames / kMostParts / kFramesPerSecond);
+  Spans parts{{0, kAnyGapSeconds}};
+  for (const double entry : entries) {
+    if (entry < parts.back().begin + length) continue;
+    parts.back().end = entry;
+    parts.push_back({entry, kAnyGapSeconds});
+  }
+  return parts;
+}
+
 Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
-              Warnings& warnings) {
+              Warnings& warnings, const Crew& crew) {
   Headers headers = read_headers(file);
   // Their tables come last, and for still slides may be as large as the rest.
   const bool has_tables = headers.format.starts_with("mov,") || headers.format == "avi";
@@ -322,7 +358,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   if (framing.open_ended) headers.seconds.reset();
   if (headers.seconds > kMaxSeconds) throw std::runtime_error("it lasts more than 24 hours");
   if (const auto takes = join_takes(file, headers, raw.places, scratch)) {
-    Source whole = survey(takes->file, choice, scratch, warnings);
+    Source whole = survey(takes->file, choice, scratch, warnings, crew);
     if (!headers.subtitles.empty() || !headers.chapters.empty()) {
       warnings.emplace_back("its takes are joined without their subtitle tracks and chapters");
     }
@@ -339,7 +375,8 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
                 .subtitles = headers.subtitles,
                 .chapters = headers.chapters,
                 .start_seconds = headers.start_seconds,
-                .longest_gap_seconds = kAnyGapSeconds};
+                .longest_gap_seconds = kAnyGapSeconds,
+                .crew = crew};
   if (source.picture && source.picture->shown.width == 0) {
     warnings.emplace_back("its picture track holds no picture that can be read");
     source.picture.reset();
@@ -375,6 +412,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
   warn_of_zeroed_sound(source, headers, scan.zeros, warnings);
   warn_of_late_tracks(source, headers, scan, warnings);
   warn_of_unread_bytes(source, raw, framing, warnings);
+  if (can_be_entered(source, headers)) source.entries = scan.keys;
   if (source.picture) survey_pictures(source, warnings);
   return source;
 }

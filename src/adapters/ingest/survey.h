@@ -1,5 +1,6 @@
 #pragma once
 
+#include "adapters/ingest/crew.h"
 #include "adapters/ingest/ffmpeg.h"
 #include "adapters/ingest/timeline.h"
 #include "adapters/ingest/tracks.h"
@@ -29,12 +30,22 @@ struct Source {
   Spans sound_read;
   double first_key_seconds = 0;              // No picture can be relied on before then.
   std::vector<std::pair<Look, Span>> looks;  // Of the picture, one after another.
+  // The times of the key frames from which it can be read, in order. None if it must be read whole.
+  std::vector<double> entries;
   Frame frames = 0;                          // To the end of the longer one.
   bool damaged = false;
   std::size_t threads = 0;  // For each decoder and encoder. 0 leaves it to FFmpeg.
+  Crew crew;
 
   // Reads it on the lecture's clock.
-  Arguments input() const;
+  Arguments input() const { return input_from(0, threads); }
+  // The same from a key frame at or before that time, which needs `entries` if it is above 0.
+  Arguments input_from(double seconds, std::size_t decoders) const;
+  // Up to a few stretches from one entry to another, which cover any time, to look through side by
+  // side. They depend on the recording alone.
+  Spans parts() const;
+  // How many runs of FFmpeg on its picture the crew has room for.
+  std::size_t processes() const;
 };
 
 // Track numbers, or 0 to leave the choice open.
@@ -46,6 +57,6 @@ struct TrackChoice {
 // Reads the whole file, so that a truncated one is refused before any encoding. Throws with a
 // reason for the operator. The result may name a file that it has made in `scratch`.
 Source survey(const std::filesystem::path& file, TrackChoice choice,
-              const std::filesystem::path& scratch, Warnings& warnings);
+              const std::filesystem::path& scratch, Warnings& warnings, const Crew& crew = {});
 
 }  // namespace convoy::media

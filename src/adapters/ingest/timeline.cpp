@@ -103,6 +103,9 @@ void Timeline::read_line(std::string_view line) {
     ++stream.piles.back().hidden;
     stream.piles.back().seconds += packet->length;
   }
+  if (packet->key && (stream.keys.empty() || span.begin > stream.keys.back())) {
+    stream.keys.push_back(span.begin);
+  }
   ++stream.packets;
   stream.latest = packet->decoded_at;
   stream.content += packet->length;
@@ -125,6 +128,10 @@ Spans Timeline::zeros(int stream) const {
 
 double Timeline::first_key(int stream) const {
   return streams_.contains(stream) ? streams_.at(stream).first_key.value_or(0) : 0;
+}
+
+std::vector<double> Timeline::keys(int stream) const {
+  return streams_.contains(stream) ? streams_.at(stream).keys : std::vector<double>{};
 }
 
 double Timeline::content(int stream) const {

@@ -64,6 +64,8 @@ class Timeline {
   double content(int stream) const;
   // The time of its first packet that decodes alone, or 0.
   double first_key(int stream) const;
+  // The times of all such packets that are shown, in order.
+  std::vector<double> keys(int stream) const;
 
  private:
   struct Stream {
@@ -76,6 +78,7 @@ class Timeline {
     std::size_t packets = 0;
     double content = 0;
     std::optional<double> first_key;
+    std::vector<double> keys;
   };
 
   PacketListing listing_;

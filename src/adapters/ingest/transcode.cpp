@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string.hpp>
 #include <fstream>
 
-#include "adapters/ingest/fitting.h"
+#include "adapters/ingest/pieces.h"
 #include "adapters/ingest/sound.h"
 #include "adapters/ingest/takes.h"
 #include "base/core/file.h"
@@ -20,64 +19,6 @@ constexpr double kNoticedLossSeconds = 0.3;
 constexpr double kNoticedLateSeconds = 0.5;
 // Takes overlap a little, and a recorder's two clocks drift apart.
 constexpr double kNoticedExcessShare = 0.02;
-
-// Its outputs are [seen], every decoded picture, [captioned], those with closed captions, and
-// [rung0], [rung1]...
-std::string picture_graph(const Source& source, const std::vector<Rung>& ladder, Size canvas,
-                          const Fitting& fitting) {
-  const Track& track = *source.picture;
-  const Spans blanks =
-      missing_from({{0, track.edits_end}}, shown_spans(track.passages, {{0, kAnyGapSeconds}}), 0);
-  const std::string black_in_blanks =
-      blanks.empty() ? ""
-                     : fmt::format("drawbox=c=black:t=fill:enable='{}',", during_frames(blanks));
-  // FFmpeg would fill the time before a late picture with that picture, out of step with the sound.
-  const std::string black_until_it_begins =
-      source.first_key_seconds < kNoticedLateSeconds
-          ? ""
-          : fmt::format("[late];color=black:s={}x{}:r={}[black];[black][late]overlay", canvas.width,
-                        canvas.height, kFramesPerSecond);
-  std::string graph = fmt::format(
-      "[0:{0}]split[all][count];[count]crop=2:2:0:0:exact=1,split[seen][marked];"
-      "[marked]{10}{3}sidedata=select:A53_CC,scale=16:16,format=yuv420p[captioned];"
-      "[all]{2}{3}fps={1}:eof_action=pass,tpad=stop=-1:stop_mode=clone,trim=end_pts={6},"
-      "{4}{5},trim=end_pts={6},{7}{8},split={9}",
-      track.stream, kFramesPerSecond, track.interlaced ? "yadif," : "",
-      picture_retiming(track.passages), fitting.filters, black_until_it_begins, source.frames,
-      black_in_blanks, kPrintTimes, ladder.size(), picture_cutting(track.passages));
-  for (std::size_t rung = 0; rung < ladder.size(); ++rung) graph += fmt::format("[copy{}]", rung);
-  for (std::size_t rung = 0; rung < ladder.size(); ++rung) {
-    graph += fmt::format(";[copy{0}]scale={1}:{2}:flags=bicubic,setsar=1[rung{0}]", rung,
-                         ladder[rung].size.width, ladder[rung].size.height);
-  }
-  return graph;
-}
-
-Arguments picture_outputs(const Source& source, const std::vector<Rung>& ladder, Frame key_interval,
-                          const Transcoded& files, const fs::path& folder, Warnings& warnings) {
-  const Size canvas =
-      std::ranges::max(ladder, {}, [](const Rung& rung) { return rung.size.width; }).size;
-  const Fitting fitting = fit_pictures(source, canvas, warnings);
-  // They may be longer than an argument can be.
-  const fs::path script = folder / "picture.filters";
-  write_file(script, picture_graph(source, ladder, canvas, fitting));
-  Arguments arguments{"-filter_complex_script", output_name(script)};
-  append(arguments, {"-filter_complex_threads", std::to_string(source.threads)});
-  for (std::size_t rung = 0; rung < ladder.size(); ++rung) {
-    // Constant quality under a ceiling, so slides take little.
-    const std::string x264 = fmt::format(
-        "keyint={0}:min-keyint={0}:scenecut=0:bframes=0:repeat-headers=1:crf=24:"
-        "vbv-maxrate={1}:vbv-bufsize={1}:colorprim=bt709:transfer=bt709:colormatrix={2}",
-        key_interval, ladder[rung].ceiling_kbit_s, fitting.matrix);
-    append(arguments, {"-map", fmt::format("[rung{}]", rung), "-fps_mode", "cfr", "-r",
-                       std::to_string(kFramesPerSecond)});
-    append(arguments,
-           {"-c:v", "libx264", "-preset", "veryfast", "-x264-params", x264, "-a53cc", "0"});
-    append(arguments, {"-threads", std::to_string(source.threads)});
-    append(arguments, {"-f", "h264", output_name(files.pictures[rung])});
-  }
-  return arguments;
-}
 
 Timeline timeline_in(const fs::path& listing) {
   Timeline timeline;
@@ -159,71 +100,115 @@ bool report_loss(std::string_view kind, const Passages& passages, const Spans& w
   return true;
 }
 
+// Returns whether it has warned of a loss.
+bool check_pictures(const Source& source, const fs::path& times, Warnings& warnings) {
+  const Timeline decoded = timeline_in(times);
+  report_hidden_pictures(decoded, source.picture->passages, warnings);
+  return report_loss("picture", source.picture->passages, source.picture_beginnings,
+                     held_like(decoded.spans(0), source.picture_beginnings), warnings,
+                     source.pictures_read.empty() ? 0 : source.pictures_read.back().end);
+}
+
+// The sound is never cut, so it has no seams.
+class SoundPasses {
+ public:
+  SoundPasses(const Source& source, const fs::path& folder)
+      : source_(source),
+        decoded_(folder / "sound.mka"),
+        times_(folder / "sound.times"),
+        encoded_(source.sound ? folder / "sound.mp4" : fs::path()) {}
+
+  // Of the first pass. Every packet keeps its time. FFmpeg starts its filters afresh when the sound
+  // changes format, so those that count samples must wait for a second pass.
+  Arguments outputs() const {
+    if (!source_.sound) return {};
+    Arguments arguments = decoded_sound_options(*source_.sound);
+    append(arguments, {"-f", "matroska", output_name(decoded_)});
+    append(arguments, sound_options(*source_.sound));
+    append(arguments, {"-ac", "1", "-c:a", "pcm_u8", "-f", "framecrc", output_name(times_)});
+    return arguments;
+  }
+
+  // The first pass, with no picture.
+  void decode(const Progress& progress) const {
+    if (!source_.sound) return;
+    Arguments arguments{"-max_error_rate", "1"};
+    append(arguments, source_.input());
+    append(arguments, outputs());
+    ffmpeg(arguments, source_.frames, progress);
+  }
+
+  void encode(const Progress& progress) {
+    if (!source_.sound) return;
+    const Passages& passages = source_.sound->passages;
+    const Timeline decoded = timeline_in(times_);
+    lost_some_ = report_loss("sound", passages, source_.sound_read, decoded.spans(0), warnings_);
+    warn_of_crowded_sound(decoded, warnings_);
+    retime_sound(decoded_, passages);
+    encode_sound(decoded_, source_.frames, encoded_, progress, warnings_);
+    fs::remove(decoded_);
+  }
+
+  const fs::path& encoded() const { return encoded_; }
+  bool lost_some() const { return lost_some_; }
+  const Warnings& warnings() const { return warnings_; }
+
+ private:
+  const Source& source_;
+  fs::path decoded_;
+  fs::path times_;
+  fs::path encoded_;
+  bool lost_some_ = false;
+  Warnings warnings_;
+};
+
+// Pieces take a little more work, for nothing on one core and with nowhere to keep them.
+bool gains_by_pieces(const Source& source, Frame key_interval) {
+  return (source.crew.cores > 1 || source.crew.store != nullptr) &&
+         cut_into_pieces(source, key_interval).size() > 1;
+}
+
 }  // namespace
 
 Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Frame key_interval,
                      const fs::path& folder, const Progress& progress, Warnings& warnings) {
-  Transcoded files;
-  for (std::size_t rung = 0; rung < ladder.size(); ++rung) {
-    files.pictures.push_back(folder / fmt::format("picture{}.h264", rung));
-  }
-  const fs::path decoded_sound = folder / "sound.mka";
-  const fs::path picture_times = folder / "picture.times";
-  const fs::path sound_times = folder / "sound.times";
-
-  Arguments arguments{"-max_error_rate", "1", "-autorotate", "0"};
-  // Starting the filters afresh at a new size would drop the picture that they hold, which in a
-  // screen capture may stand for minutes. The deinterlacer cannot go on without it.
-  if (source.picture && !source.picture->interlaced) append(arguments, {"-reinit_filter:v", "0"});
-  append(arguments, source.input());
-  if (source.picture) {
-    append(arguments, picture_outputs(source, ladder, key_interval, files, folder, warnings));
-    append(arguments, {"-map", "[seen]", "-fps_mode", "passthrough", "-enc_time_base", "1/1000"});
-    append(arguments, {"-c:v", "wrapped_avframe", "-f", "framecrc", output_name(picture_times)});
-    append(arguments,
-           {"-map", "[captioned]", "-fps_mode", "passthrough", "-enc_time_base", "1/1000"});
-    append(arguments, {"-c:v", "libx264", "-preset", "ultrafast", "-threads", "1"});
-    append(arguments, {"-f", "matroska", output_name(folder / kClosedCaptionsFile)});
-  }
-  if (source.sound) {
-    // Every packet keeps its time. FFmpeg starts its filters afresh when the sound changes format,
-    // so those that count samples must wait for a second pass.
-    append(arguments, decoded_sound_options(*source.sound));
-    append(arguments, {"-f", "matroska", output_name(decoded_sound)});
-    append(arguments, sound_options(*source.sound));
-    append(arguments, {"-ac", "1", "-c:a", "pcm_u8", "-f", "framecrc", output_name(sound_times)});
-  }
+  SoundPasses sound(source, folder);
+  const PictureFiles files(folder, ladder.size());
   const double share = first_pass_share(source, ladder);
-  const ProgramResult result = ffmpeg(arguments, source.frames, part_of(progress, 0, share));
-
   bool damaged = source.damaged;
   bool explained = false;
-  if (source.picture) {
-    const int stream = source.picture->stream;
-    damaged |= boost::contains(result.messages, fmt::format("frame in stream {}\n", stream)) ||
-               boost::contains(result.messages, fmt::format("decoding stream #0:{}:", stream));
-    const Timeline decoded = timeline_in(picture_times);
-    report_hidden_pictures(decoded, source.picture->passages, warnings);
-    explained |= report_loss("picture", source.picture->passages, source.picture_beginnings,
-                             held_like(decoded.spans(0), source.picture_beginnings), warnings,
-                             source.pictures_read.empty() ? 0 : source.pictures_read.back().end);
+  if (!source.picture) {
+    sound.decode(part_of(progress, 0, share));
+    sound.encode(part_of(progress, share, 1));
+  } else {
+    const PicturePass pass(source, ladder, key_interval, warnings);
+    const fs::path captioned = folder / kClosedCaptionsFolder;
+    fs::create_directory(captioned);
+    const bool cut = gains_by_pieces(source, key_interval);
+    const auto all_the_sound = [&] {
+      sound.decode({});
+      sound.encode(part_of({}, 0, 1));
+    };
+    if (!cut || !make_in_pieces(pass, folder, captioned, all_the_sound, progress)) {
+      Arguments arguments = pass.arguments(pass.whole(), folder, source.threads);
+      // FFmpeg mends a clock that jumps by all the tracks that it reads. Such a file is never cut.
+      if (!cut) append(arguments, sound.outputs());
+      damaged |= pass.met_damage(
+          ffmpeg(arguments, source.frames, part_of(progress, 0, cut ? 1 : share)));
+      fs::remove_all(captioned);
+      fs::create_directory(captioned);
+      fs::rename(files.captioned, captioned / "whole.mkv");
+    }
+    explained = check_pictures(source, files.times, warnings);
+    if (!cut) sound.encode(part_of(progress, share, 1));
   }
-  if (source.sound) {
-    const Timeline decoded = timeline_in(sound_times);
-    explained |=
-        report_loss("sound", source.sound->passages, source.sound_read, decoded.spans(0), warnings);
-    warn_of_crowded_sound(decoded, warnings);
-    files.sound = folder / "sound.mp4";
-    retime_sound(decoded_sound, source.sound->passages);
-    encode_sound(decoded_sound, source.frames, files.sound, part_of(progress, share, 1), warnings);
-    fs::remove(decoded_sound);
-  }
-  if (damaged && !explained) {
+  warnings.insert(warnings.end(), sound.warnings().begin(), sound.warnings().end());
+  if (damaged && !explained && !sound.lost_some()) {
     warnings.push_back(fmt::format(
         "it is damaged or breaks off, and all that could be read is kept: {}; check it by watching",
         clock_text(static_cast<double>(source.frames) / kFramesPerSecond)));
   }
-  return files;
+  return {files.pictures, sound.encoded()};
 }
 
 void make_poster(const fs::path& picture, Frame frame, const fs::path& poster) {

@@ -7,9 +7,9 @@
 
 namespace convoy::media {
 
-// In the folder, if there is a picture: tiny copies of those that carry closed captions, at their
-// times. The renditions drop and repeat pictures, so they cannot carry them.
-inline constexpr const char* kClosedCaptionsFile = "closed-captions.mkv";
+// In the folder, if there is a picture: each piece's PictureFiles::captioned, in the order of their
+// names.
+inline constexpr const char* kClosedCaptionsFolder = "closed-captions";
 
 // Each file has exactly one packet for each of the lecture's frames.
 struct Transcoded {

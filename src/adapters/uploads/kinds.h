@@ -6,6 +6,7 @@ namespace convoy::uploads {
 
 inline constexpr const char* kRecords = "uploads/";
 inline constexpr const char* kOriginals = "originals/";
+inline constexpr const char* kPieces = "pieces/";
 inline constexpr const char* kDeletions = "deletions/";
 inline constexpr const char* kWaits = "waits/";
 inline constexpr const char* kFigures = "figures/";
@@ -25,6 +26,7 @@ inline constexpr std::array kKinds{
     Kind{kVisits},           Kind{kOriginals, false},  // Each goes with its lecture or record.
     Kind{kDeletions, false},                           // What they delete is not copied.
     Kind{kWaits, false},                               // They begin again.
+    Kind{kPieces, false},  // They are made again.
     Kind{kCopyNotes, false}};
 
 }  // namespace convoy::uploads

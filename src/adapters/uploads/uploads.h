@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "adapters/uploads/objects.h"
+#include "adapters/uploads/stored_pieces.h"
 
 namespace convoy::uploads {
 
@@ -78,6 +79,9 @@ class Uploads {
       const std::function<void(const std::string& key, std::string_view bytes)>& use) const;
   void delete_original(const std::string& id) const;
   void delete_record(const std::string& id) const;
+
+  StoredPieces pieces_of(const std::string& id) const { return {objects_, id}; }
+  std::set<std::string> with_pieces() const { return StoredPieces::uploads_in(objects_); }
 
  private:
   struct Known {

@@ -60,9 +60,10 @@ int add_list(const Storage& storage, const IngestRequest& defaults, const Option
   std::cerr << fmt::format("Ingesting {} rows, up to {} at a time.\n", rows.size(),
                            options.run.jobs);
   // FFmpeg would size each of them, and its memory, for the whole machine.
+  const Crew crew = share_of_machine(std::clamp<std::size_t>(rows.size(), 1, options.run.jobs));
   for (ListRow& row : rows) {
-    row.request.threads =
-        std::max<std::size_t>(usable_cores() / std::min(options.run.jobs, rows.size()), 1);
+    row.request.threads = crew.cores;
+    row.request.crew = crew;
   }
   std::map<Kind, int> counts;
   ingest_list(storage, rows, options.run, [&](const ListRow& row, const RowOutcome& outcome) {

@@ -1,4 +1,5 @@
 #include <iostream>
+#include <mutex>
 
 #include "adapters/ingest/captions.h"
 #include "adapters/ingest/copying.h"
@@ -14,7 +15,7 @@
 namespace convoy::studio {
 namespace {
 
-// For each decoder and encoder. Left to FFmpeg, memory would grow with the machine's cores.
+// For a recording in one piece. Left to FFmpeg, memory would grow with the machine's cores.
 constexpr std::size_t kThreads = 4;
 
 struct Task {
@@ -23,9 +24,12 @@ struct Task {
   std::string kind;
   std::string language;
   Frame frames = 0;
+  media::Crew crew;
 };
 
 void say(std::string line) {
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
   std::ranges::replace(line, '\n', ' ');
   std::cout << line << '\n' << std::flush;
 }
@@ -40,6 +44,9 @@ media::Warnings carry_out(const Task& task) {
   const auto input = folder / Workshop::kInput;
   const auto output = folder / Workshop::kOutput;
   media::Warnings warnings;
+  PieceHatch hatch(folder, say);
+  media::IngestRequest request{.file = input, .threads = kThreads, .crew = task.crew};
+  request.crew->store = &hatch;
   if (task.kind == "poster") {
     media::make_poster(input, 0, output);
   } else if (task.kind == "copies") {
@@ -48,6 +55,8 @@ media::Warnings carry_out(const Task& task) {
     const media::Cues cues = media::read_captions(input, folder, warnings);
     media::check_captions(cues, task.frames, task.language, warnings);
     write_file(output, media::to_webvtt(cues));
+  } else if (task.kind == "pieces") {
+    media::help_to_ingest(request, folder);
   } else {
     int said = 0;
     const auto progress = [&](double done) {
@@ -56,7 +65,7 @@ media::Warnings carry_out(const Task& task) {
       }
     };
     warnings =
-        media::ingest(media::MediaFolder(output), {.file = input, .threads = kThreads}, progress)
+        media::ingest(media::MediaFolder(output), request, progress)
             .warnings;
   }
   return warnings;
@@ -69,9 +78,11 @@ Command::Action define(CLI::App& app) {
   app.add_option("memory_mib", task->memory_mib)->required();
   app.add_option("kind", task->kind)
       ->required()
-      ->check(CLI::IsMember({"lecture", "captions", "poster", "copies"}));
+      ->check(CLI::IsMember({"lecture", "pieces", "captions", "poster", "copies"}));
   app.add_option("language", task->language);
   app.add_option("frames", task->frames);
+  app.add_option("--cores", task->crew.cores)->check(CLI::PositiveNumber);
+  app.add_option("--planned-bytes", task->crew.memory_bytes);
   return [task] {
     try {
       for (const std::string& warning : carry_out(*task)) say("warning " + warning);

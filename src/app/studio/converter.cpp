@@ -7,9 +7,10 @@
 
 #include "adapters/ingest/machine_fault.h"
 #include "adapters/uploads/deletions.h"
+#include "app/studio/disk_room.h"
 #include "app/studio/findings.h"
 #include "app/studio/rest.h"
-#include "app/studio/workshop.h"
+#include "base/core/cores.h"
 
 namespace convoy::studio {
 namespace {
@@ -24,6 +25,13 @@ constexpr const char* kHeldBack =
     "it is hidden until you release it, as the library was restored and it may have been hidden "
     "before that";
 
+// Each conversion may have every core, as the others may be idle.
+media::Crew crew_for(const Config::Studio& settings) {
+  media::Crew crew = media::share_of_machine(std::max<std::size_t>(settings.conversions, 1));
+  crew.cores = usable_cores();
+  return crew;
+}
+
 }  // namespace
 
 Converter::Converter(const std::string& studio, const Config::Studio& settings,
@@ -32,6 +40,7 @@ Converter::Converter(const std::string& studio, const Config::Studio& settings,
     : studio_(studio + "/"),
       run_(fmt::format("{}{:08x}/", studio_, std::random_device()())),
       memory_mib_(settings.memory_mib),
+      crew_(crew_for(settings)),
       storage_(storage),
       uploads_(uploads),
       shelves_(shelves) {
@@ -54,6 +63,10 @@ void Converter::work(const std::stop_token& stop) {
       failing = false;
       if (upload) {
         attempt(*upload, stop);
+        continue;
+      }
+      if (const auto others = next_to_help()) {
+        help(*others, stop);
         continue;
       }
     } catch (const std::exception& error) {
@@ -110,6 +123,47 @@ std::optional<uploads::Upload> Converter::claim_next() {
   return std::nullopt;
 }
 
+std::optional<uploads::Upload> Converter::next_to_help() {
+  const std::scoped_lock lock(claiming_);
+  if (seen_.empty()) return std::nullopt;  // No other studio converts anything.
+  const std::set<std::string> in_pieces = uploads_.with_pieces();
+  std::erase_if(helped_, [&](const std::string& id) { return !in_pieces.contains(id); });
+  for (const std::string& id : in_pieces) {
+    if (helped_.contains(id) || pauses_.contains(id)) continue;
+    auto upload = uploads_.find(id);
+    if (!upload || upload->state != State::kConverting || upload->claim.starts_with(run_)) continue;
+    helped_.insert(id);
+    return upload;
+  }
+  return std::nullopt;
+}
+
+// The upload's own studio meets any fault of the file's too, and is the one to report it.
+void Converter::help(const Upload& upload, const std::stop_token& stop) {
+  std::stop_source ended;
+  const std::stop_callback on_stop(stop, [&] { ended.request_stop(); });
+  const std::jthread watch([&](const std::stop_token& over) {
+    while (rest(over, kLookEvery)) {
+      try {
+        const auto latest = uploads_.find(upload.id);
+        if (!latest || !latest->pending() || latest->problem == kNoRoom) ended.request_stop();
+      } catch (const std::exception&) {
+        ended.request_stop();
+      }
+    }
+  });
+  try {
+    Workshop workshop(storage_, memory_mib_);
+    fetch_original(upload, workshop, ended.get_token());
+    PieceClerk clerk(workshop.folder(), uploads_.pieces_of(upload.id), PieceClerk::Role::kHelper,
+                     pieces_made_);
+    workshop.make_pieces(crew_, clerk, ended.get_token());
+  } catch (const std::exception& error) {
+    if (!ended.stop_requested())
+      spdlog::warn("cannot help to convert upload {}: {:?}", upload.id, std::string(error.what()));
+  }
+}
+
 bool Converter::change_own(const Upload& claimed, const std::function<void(Upload&)>& edit) const {
   bool own = false;
   const auto upload = uploads_.change(claimed.id, [&](Upload& latest) {
@@ -154,6 +208,7 @@ void Converter::attempt(const Upload& upload, const std::stop_token& stop) {
     own.problem.clear();
     if (made != 0) own.lecture = made;
   });
+  if (!failure) delete_pieces(upload);
 }
 
 Converter::Failure Converter::failure_of(const Upload& upload) {
@@ -189,6 +244,7 @@ void Converter::give_back(const Upload& upload, const Failure& failure) {
     pause.length = std::clamp(2 * pause.length, 2 * kLookEvery, kLongestPause);
     pause.end = std::chrono::steady_clock::now() + pause.length;
   }
+  if (files_fault || failure.problem == kNoRoom) delete_pieces(upload);
   change_own(upload, [&](Upload& own) {
     own.problem = failure.problem;
     if (failure.fault == Failure::Fault::kUnclear) ++own.failures;
@@ -196,9 +252,14 @@ void Converter::give_back(const Upload& upload, const Failure& failure) {
   });
 }
 
-void Converter::convert(const Upload& upload, const std::stop_token& stop,
-                        std::atomic<double>& progress) {
-  Workshop workshop(storage_, memory_mib_);
+void Converter::delete_pieces(const Upload& upload) const try {
+  uploads_.pieces_of(upload.id).delete_all();
+} catch (const std::exception& error) {
+  spdlog::warn("the pieces of upload {} are left to the sweep: {}", upload.id, error.what());
+}
+
+void Converter::fetch_original(const Upload& upload, const Workshop& workshop,
+                               const std::stop_token& stop) const {
   const auto unless_stopped = [&] {
     if (stop.stop_requested()) throw Unconvertible("it was stopped");
     workshop.require_room();
@@ -206,9 +267,18 @@ void Converter::convert(const Upload& upload, const std::stop_token& stop,
   if (uploads_.copy_original(upload.id, workshop.input(), unless_stopped) != upload.length) {
     throw std::runtime_error("a part of its original is missing");
   }
+}
+
+void Converter::convert(const Upload& upload, const std::stop_token& stop,
+                        std::atomic<double>& progress) {
+  Workshop workshop(storage_, memory_mib_);
+  fetch_original(upload, workshop, stop);
+  // What found no room may fit without a second copy of its pieces.
+  const auto role = upload.problem == kNoRoom ? PieceClerk::Role::kAlone : PieceClerk::Role::kOwner;
+  PieceClerk clerk(workshop.folder(), uploads_.pieces_of(upload.id), role, pieces_made_);
   const media::Storage::Draft draft(storage_);
   media::Lecture lecture =
-      workshop.make_lecture(draft, stop, [&](double done) { progress = done; });
+      workshop.make_lecture(draft, crew_, clerk, stop, [&](double done) { progress = done; });
   // A restore may have put back the upload of a lecture that was closed since.
   const bool held_back = upload.release != media::kUnscheduled &&
                          storage_.lost_a_closed_lecture_above(upload.last_lecture);

@@ -3,15 +3,18 @@
 #include <condition_variable>
 #include <thread>
 
+#include "adapters/ingest/crew.h"
 #include "adapters/uploads/uploads.h"
 #include "app/studio/shelves.h"
+#include "app/studio/workshop.h"
 #include "base/core/time.h"
 
 namespace convoy::studio {
 
 // Makes lectures of the library's uploads, on threads of its own. Studios share the work by claims,
 // and take over one whose beat has stood still. That only saves work: two that convert the same
-// upload publish under the same id, which the library gives to the first.
+// upload publish under the same id, which the library gives to the first. A studio with no upload
+// of its own makes pieces for another.
 class Converter {
  public:
   Converter(const std::string& studio, const Config::Studio& settings,
@@ -23,6 +26,7 @@ class Converter {
   std::uint64_t converting() const { return converting_; }
   std::uint64_t converted() const { return converted_; }
   std::uint64_t failures() const { return failures_; }
+  std::uint64_t pieces_made() const { return pieces_made_; }
 
  private:
   using Upload = uploads::Upload;
@@ -46,11 +50,16 @@ class Converter {
 
   void work(const std::stop_token& stop);
   std::optional<Upload> claim_next();
+  // Another studio's, which is made in pieces. It gives each only once.
+  std::optional<Upload> next_to_help();
+  void help(const Upload& upload, const std::stop_token& stop);
   bool is_abandoned(const Upload& upload);
   void attempt(const Upload& upload, const std::stop_token& stop);
   // Of the exception that is being handled.
   static Failure failure_of(const Upload& upload);
   void give_back(const Upload& upload, const Failure& failure);
+  void delete_pieces(const Upload& upload) const;
+  void fetch_original(const Upload& upload, const Workshop& workshop, const std::stop_token& stop) const;
   void convert(const Upload& upload, const std::stop_token& stop, std::atomic<double>& progress);
   // 0 if it has not become one.
   LectureId lecture_made_of(const Upload& upload) const;
@@ -61,6 +70,7 @@ class Converter {
   const std::string studio_;  // Every claim of a studio begins with this,
   const std::string run_;     // and those of this process with this.
   const std::uint32_t memory_mib_;
+  const media::Crew crew_;
   const media::Storage& storage_;
   const uploads::Uploads& uploads_;
   Shelves& shelves_;
@@ -68,6 +78,7 @@ class Converter {
   std::map<std::string, Seen> seen_;
   std::optional<std::set<std::string>> claims_at_start_;
   std::map<std::string, Pause> pauses_;
+  std::set<std::string> helped_;
   std::uint64_t claims_ = 0;
   std::mutex resting_;
   std::condition_variable_any woken_;
@@ -75,6 +86,7 @@ class Converter {
   std::atomic<std::uint64_t> converting_ = 0;
   std::atomic<std::uint64_t> converted_ = 0;
   std::atomic<std::uint64_t> failures_ = 0;
+  std::atomic<std::uint64_t> pieces_made_ = 0;
   std::vector<std::jthread> workers_;
 };
 

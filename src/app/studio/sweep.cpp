@@ -32,6 +32,7 @@ void Sweep::run() {
   Plans plans;
   plan_lectures(*catalogue, plans);
   plan_uploads(plans);
+  try_to_delete("old pieces", [this] { delete_needless_pieces(); });
   // A restore loses every undo since its backup, so each week then begins again.
   const std::string generation = fmt::format(" in {}", catalogue->editions->generation);
   uploads::Waits::Things waiting;
@@ -90,6 +91,14 @@ void Sweep::plan_uploads(Plans& plans) {
       });
     }
     plans[thing] = [this, upload] { expire(upload); };
+  }
+}
+
+// A studio may die before it has deleted them, and a helper may store one afterwards.
+void Sweep::delete_needless_pieces() const {
+  for (const std::string& id : uploads_.with_pieces()) {
+    const auto upload = uploads_.find(id);
+    if (!id.empty() && (!upload || !upload->pending())) uploads_.pieces_of(id).delete_all();
   }
 }
 

@@ -26,6 +26,7 @@ class Sweep {
   void plan_lectures(const media::Catalogue& catalogue, Plans& plans) const;
   void plan_uploads(Plans& plans);
   void delete_lecture(const media::Lecture& listed) const;
+  void delete_needless_pieces() const;
   void expire(const uploads::Upload& listed) const;
 
   const media::Storage& storage_;

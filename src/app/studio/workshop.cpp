@@ -21,6 +21,8 @@ constexpr std::size_t kMostProcesses = 32;
 constexpr std::size_t kMostWarnings = 50;
 constexpr std::size_t kLongestMessage = 1000;
 
+std::uint64_t memory_in_all(std::uint32_t memory_mib) { return std::uint64_t{2} * memory_mib << 20U; }
+
 void require_small(const fs::path& file) {
   if (fs::file_size(file) > kLargestSmallOutput)
     throw Unconvertible("what it becomes is too large");
@@ -48,18 +50,16 @@ void Workshop::require_room() const {
   }
 }
 
-void Workshop::run(const std::vector<std::string>& task, Duration longest,
-                   const std::stop_token& stop, const std::function<void(double)>& progress,
-                   const std::function<void()>& check) {
+void Workshop::run(const std::vector<std::string>& task, const Watch& watch) {
   // This name stays with the running program through an upgrade.
   std::vector<std::string> command{"/proc/self/exe", "confined", folder_,
                                    std::to_string(memory_mib_)};
   command.insert(command.end(), task.begin(), task.end());
-  // Convoy's own process runs one program at a time.
-  const std::uint64_t memory_bytes = 2 * (std::uint64_t{memory_mib_} << 20);
   bool done = false;
   const auto ending = sandbox::run_watched(
-      std::move(command), {longest, kLongestWithoutProgress, memory_bytes, kMostProcesses}, stop,
+      std::move(command),
+      {watch.longest, kLongestWithoutProgress, memory_in_all(memory_mib_), kMostProcesses + watch.cores},
+      watch.stop,
       [&](std::string_view line) {
         const std::string text(line.substr(line.find(' ') + 1, kLongestMessage));
         if (line == "done") done = true;
@@ -68,20 +68,39 @@ void Workshop::run(const std::vector<std::string>& task, Duration longest,
         if (line.starts_with("unfit ")) throw media::MachineFault(text);
         if (line.starts_with("warning ") && warnings_.size() < kMostWarnings)
           warnings_.push_back(text);
-        if (line.starts_with("thousandths ") && progress)
-          progress(std::clamp(std::stoi(text), 0, 1000) / 1000.0);
+        if (watch.on_line) watch.on_line(line);
       },
-      check);
+      watch.check);
   if (ending == sandbox::Ending::kOutOfTime) throw Unconvertible(kOutOfTime);
   if (ending == sandbox::Ending::kTooLarge)
     throw Unconvertible("its conversion took too much memory, or too many processes");
   if (!done) throw media::Killed("its conversion broke off, perhaps for want of memory");
 }
 
-media::Lecture Workshop::make_lecture(const media::Storage::Draft& draft,
-                                      const std::stop_token& stop,
+void Workshop::run_conversion(const std::string& kind, const media::Crew& crew, PieceClerk& clerk,
+                              const std::stop_token& stop,
+                              const std::function<void(double)>& progress) {
+  // The rest is for pieces that take more than was reckoned.
+  const std::uint64_t planned = std::min(crew.memory_bytes, memory_in_all(memory_mib_) / 4 * 3);
+  const auto on_line = [&](std::string_view line) {
+    clerk.hear(line);
+    if (line.starts_with("thousandths ") && progress) {
+      const int done = std::stoi(std::string(line.substr(line.find(' ') + 1)));
+      progress(std::clamp(done, 0, 1000) / 1000.0);
+    }
+  };
+  run({kind, "--cores", std::to_string(crew.cores), "--planned-bytes", std::to_string(planned)},
+      {kLongestConversion, crew.cores, stop, on_line, [this] { require_room(); }});
+}
+
+void Workshop::make_pieces(const media::Crew& crew, PieceClerk& clerk, const std::stop_token& stop) {
+  run_conversion("pieces", crew, clerk, stop, {});
+}
+
+media::Lecture Workshop::make_lecture(const media::Storage::Draft& draft, const media::Crew& crew,
+                                      PieceClerk& clerk, const std::stop_token& stop,
                                       const std::function<void(double)>& progress) {
-  run({"lecture"}, kLongestConversion, stop, progress, [this] { require_room(); });
+  run_conversion("lecture", crew, clerk, stop, progress);
   const media::MediaFolder output(folder_ / kOutput);
   const fs::path files = output.path_of(media::kFirstIngestedLecture);
   require_small(files / "lecture.json");
@@ -98,18 +117,18 @@ media::Lecture Workshop::make_lecture(const media::Storage::Draft& draft,
 }
 
 std::string Workshop::make_captions(const std::string& language, Frame frames) {
-  run({"captions", language, std::to_string(frames)}, kLongestSmallTask);
+  run({"captions", language, std::to_string(frames)}, {kLongestSmallTask});
   return small_output();
 }
 
 std::string Workshop::make_poster() {
-  run({"poster"}, kLongestSmallTask);
+  run({"poster"}, {kLongestSmallTask});
   return small_output();
 }
 
 void Workshop::mux_copies(const media::Lecture& lecture, const std::stop_token& stop) {
   write_file(input(), encode(lecture));
-  run({"copies"}, kLongestConversion, stop, {}, [this] { require_disk(); });
+  run({"copies"}, {.longest = kLongestConversion, .stop = stop, .check = [this] { require_disk(); }});
 }
 
 std::string Workshop::small_output() const {

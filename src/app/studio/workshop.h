@@ -3,6 +3,7 @@
 #include <stop_token>
 
 #include "adapters/media/storage.h"
+#include "app/studio/piece_hatch.h"
 
 namespace convoy::studio {
 
@@ -20,6 +21,7 @@ class Workshop {
 
   Workshop(const media::Storage& storage, std::uint32_t memory_mib);
 
+  const std::filesystem::path& folder() const { return folder_; }
   std::filesystem::path input() const { return folder_ / kInput; }
   // Throws if the disk is nearly full.
   void require_disk() const;
@@ -27,8 +29,11 @@ class Workshop {
   void require_room() const;
 
   // Gives a lecture's recording, captions, chapters and sources, with their files in `draft`.
-  media::Lecture make_lecture(const media::Storage::Draft& draft, const std::stop_token& stop,
+  media::Lecture make_lecture(const media::Storage::Draft& draft, const media::Crew& crew,
+                              PieceClerk& clerk, const std::stop_token& stop,
                               const std::function<void(double)>& progress);
+  // Makes those of its pieces that nobody has begun, for another studio's make_lecture().
+  void make_pieces(const media::Crew& crew, PieceClerk& clerk, const std::stop_token& stop);
   // Strict WebVTT, for a lecture of that length.
   std::string make_captions(const std::string& language, Frame frames);
   // A JPEG of a key frame.
@@ -39,9 +44,17 @@ class Workshop {
   const std::vector<std::string>& warnings() const { return warnings_; }
 
  private:
-  void run(const std::vector<std::string>& task, Duration longest, const std::stop_token& stop = {},
-           const std::function<void(double)>& progress = {},
-           const std::function<void()>& check = {});
+  struct Watch {
+    Duration longest{};
+    std::size_t cores = 0;  // It may have a process more for each.
+    std::stop_token stop;
+    std::function<void(std::string_view)> on_line;
+    std::function<void()> check;
+  };
+
+  void run(const std::vector<std::string>& task, const Watch& watch);
+  void run_conversion(const std::string& kind, const media::Crew& crew, PieceClerk& clerk,
+                      const std::stop_token& stop, const std::function<void(double)>& progress);
   std::string small_output() const;
 
   media::Storage::Draft draft_;

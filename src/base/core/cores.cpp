@@ -1,6 +1,7 @@
 #include "base/core/cores.h"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
@@ -11,26 +12,41 @@
 namespace convoy {
 namespace {
 
+constexpr double kNoLimit = std::numeric_limits<double>::infinity();
+
 double quota_in(const std::filesystem::path& group) {
   double quota = 0;
   double period = 0;
   const bool limited = std::ifstream(group / "cpu.max") >> quota >> period && period > 0;
-  return limited ? quota / period : std::numeric_limits<double>::infinity();
+  return limited ? quota / period : kNoLimit;
 }
 
-}  // namespace
+double memory_limit_in(const std::filesystem::path& group) {
+  double bytes = 0;
+  return std::ifstream(group / "memory.max") >> bytes ? bytes : kNoLimit;
+}
 
 // A container sees its own group at the top. A service's lies below, and any above may bind it.
-double quota_of_cores(const std::filesystem::path& root) {
+double least_limit(const std::filesystem::path& root,
+                   double (*limit_in)(const std::filesystem::path&)) {
   std::filesystem::path own;
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
     if (line.starts_with("0::/")) own = line.substr(4);
   }
   std::filesystem::path group = root / "sys/fs/cgroup";
-  double least = quota_in(group);
-  for (const std::filesystem::path& name : own) least = std::min(least, quota_in(group /= name));
+  double least = limit_in(group);
+  for (const std::filesystem::path& name : own) least = std::min(least, limit_in(group /= name));
   return least;
+}
+
+}  // namespace
+
+double quota_of_cores(const std::filesystem::path& root) { return least_limit(root, quota_in); }
+
+std::uint64_t usable_memory_bytes(const std::filesystem::path& root) {
+  const auto machine = static_cast<double>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  return static_cast<std::uint64_t>(std::min(machine, least_limit(root, memory_limit_in)));
 }
 
 std::size_t usable_cores(const std::filesystem::path& root) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 
 namespace convoy {
@@ -11,5 +12,8 @@ double quota_of_cores(const std::filesystem::path& root = "/");
 
 // The processors that this process may run on, or as many as its quota can keep busy.
 std::size_t usable_cores(const std::filesystem::path& root = "/");
+
+// The machine's memory, or what this process's control groups allow it.
+std::uint64_t usable_memory_bytes(const std::filesystem::path& root = "/");
 
 }  // namespace convoy

@@ -2,6 +2,7 @@
 
 #include "adapters/ingest/captions.h"
 #include "adapters/ingest/fixture.h"
+#include "adapters/ingest/pieces.h"
 
 namespace convoy::media {
 namespace {
@@ -10,15 +11,15 @@ using namespace std::string_literals;
 
 class ClosedCaptionsTest : public IngestTest {
  protected:
-  // Four seconds, in which these pairs of bytes go out from 2 s, one to a picture.
-  fs::path captioned(char kind, const std::string& pairs) {
+  // These pairs of bytes go out from that second, one to a picture. It lasts twice as long.
+  fs::path captioned(char kind, const std::string& pairs, std::size_t second = 2) {
     const std::string plain =
-        read_file(make("plain.h264", "-f lavfi -i testsrc2=s=32x32:r=30:d=4 -bf 0 -threads 1"));
+        read_file(make("plain.h264", fmt::format("-f lavfi -i testsrc2=s=32x32:r=30:d={} -bf 0 -threads 1", 2 * second)));
     std::string units;
     std::size_t picture = 0;
     for (std::size_t at = 0; at < plain.size(); ++at) {
       if (plain.compare(at, 3, "\0\0\1"s) == 0 && (plain[at + 3] & 0x1B) == 1) {
-        const std::size_t pair = 2 * (picture++ - 60);
+        const std::size_t pair = 2 * (picture++ - 30 * second);
         std::string data = pair < pairs.size() ? pairs.substr(pair, 2) : "\0\0"s;
         for (char& byte : data) {
           if (std::popcount(static_cast<unsigned char>(byte)) % 2 == 0) byte |= '\x80';
@@ -48,6 +49,19 @@ TEST_F(ClosedCaptionsTest, BecomeCaptionsInStep) {
     EXPECT_NEAR(cues[0].begin_ms, 2267, 70);
     EXPECT_NEAR(cues[0].end_ms, 3300, 70);
   }
+}
+
+TEST_F(ClosedCaptionsTest, CrossASeamBetweenPieces) {
+  // The file has a key frame at 25 s, so the seam is at 26 s, within these words.
+  const fs::path file = captioned('\xFC', std::string(50, '\0') + words, 25);
+  Warnings warnings;
+  ASSERT_EQ(cut_into_pieces(survey(file, {}, scratch, warnings), kKeyInterval).at(1).first, 650);
+  const Lecture lecture = ingest(folder, {.file = file, .crew = Crew{.cores = 2}}).lecture;
+  const Cues cues = parse_captions(folder.read(lecture.id, lecture.captions.at(0).file));
+  ASSERT_EQ(cues.size(), 1);
+  EXPECT_EQ(cues[0].text, "Good day");
+  EXPECT_NEAR(cues[0].begin_ms, 26'100, 70);
+  EXPECT_NEAR(cues[0].end_ms, 27'133, 70);
 }
 
 TEST_F(ClosedCaptionsTest, ChannelsDoNotMixAndTheLastWordsAreKept) {

@@ -53,6 +53,16 @@ class SweepTest : public UploadsTest {
   Sweep sweep = studio();
 };
 
+TEST_F(SweepTest, PiecesStayOnlyWhileTheirUploadMayNeedThem) {
+  const std::set needed{stored(State::kWaiting), stored(State::kConverting)};
+  std::set all{stored(State::kDone, 100'000), stored(State::kFailed), stored(State::kDiscarded),
+               std::string(32, 'a')};
+  all.insert(needed.begin(), needed.end());
+  for (const std::string& id : all) uploads.pieces_of(id).put("0", "pictures");
+  sweep.run();
+  EXPECT_EQ(uploads.with_pieces(), needed);
+}
+
 TEST_F(SweepTest, OnlyWhatWasDiscardedOrLeftUnfinishedLosesItsOriginal) {
   const std::string discarded = stored(State::kDiscarded);
   const std::string unfinished = stored(State::kReceiving);
