@@ -115,7 +115,7 @@ def through_a_studio(convoy: str, file: Path, folder: Path) -> tuple[float, floa
                     lecture = ask("GET", f"{site}/v1/lectures/{status['lecture']}")
                     break
                 except urllib.error.HTTPError as refusal:
-                    assert refusal.code == 404
+                    assert refusal.code in (403, 404)  # The edge has not heard of it yet.
                     time.sleep(0.1)
             rates = ", ".join(f"{each['height']}p {each['mean_kbit_s']}" for each in lecture["renditions"])
             return time.monotonic() - began, seconds_of_tree(up.pid) - busy, f"{rates} kbit/s"

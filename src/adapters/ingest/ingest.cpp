@@ -9,7 +9,6 @@
 #include "adapters/ingest/chapters.h"
 #include "adapters/ingest/closed_captions.h"
 #include "adapters/ingest/fingerprint.h"
-#include "adapters/ingest/pieces.h"
 #include "adapters/ingest/recording.h"
 #include "adapters/ingest/text.h"
 #include "adapters/ingest/trimmed_captions.h"
@@ -228,12 +227,9 @@ Ingested ingest(const Storage& storage, const IngestRequest& request, const Prog
 }
 
 void help_to_ingest(const IngestRequest& request, const std::filesystem::path& scratch) {
-  Warnings for_the_one_who_is_helped;
-  const Source source = survey_for(request, scratch, for_the_one_who_is_helped);
-  const Frame key_interval = request.key_interval.value_or(kKeyInterval);
-  if (cut_into_pieces(source, key_interval).size() < 2) return;
-  const std::vector<Rung> ladder = choose_ladder(source, for_the_one_who_is_helped);
-  help_with_pieces(PicturePass(source, ladder, key_interval, for_the_one_who_is_helped), scratch);
+  Warnings not_its_business;
+  help_with_recording(survey_for(request, scratch, not_its_business),
+                      request.key_interval.value_or(kKeyInterval), scratch);
 }
 
 Ingested amend(const Storage& storage, LectureId id, const IngestRequest& request,

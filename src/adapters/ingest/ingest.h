@@ -28,9 +28,9 @@ struct IngestRequest {
   std::vector<std::string> removed_languages;
   std::optional<Frame> key_interval;
   TrackChoice tracks;
-  std::size_t threads = 0;  // For a recording in one piece. 0 suits one that has all the cores.
+  std::size_t threads = 0;   // For a recording in one piece. 0 suits one that has all the cores.
   std::optional<Crew> crew;  // By default the whole machine.
-  LectureId id = 0;         // For a new lecture: one that was claimed for it, or 0.
+  LectureId id = 0;          // For a new lecture: one that was claimed for it, or 0.
 };
 
 struct Ingested {

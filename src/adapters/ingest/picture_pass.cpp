@@ -108,8 +108,7 @@ Arguments PicturePass::encoder(Piece piece, const Rung& rung) const {
   const std::string x264 = fmt::format(
       "keyint={0}:min-keyint={0}:scenecut=0:bframes=0:repeat-headers=1:crf=24:vbv-maxrate={1}:"
       "vbv-bufsize={2}:colorprim=bt709:transfer=bt709:colormatrix={3}",
-      key_interval_, static_cast<int>(share * rung.ceiling_kbit_s), rung.ceiling_kbit_s,
-      matrix_);
+      key_interval_, static_cast<int>(share * rung.ceiling_kbit_s), rung.ceiling_kbit_s, matrix_);
   return {"-c:v", "libx264", "-preset", "veryfast", "-x264-params", x264, "-a53cc", "0"};
 }
 
@@ -147,7 +146,8 @@ Arguments PicturePass::arguments(Piece piece, const fs::path& folder, std::size_
 
 std::string PicturePass::recipe(Piece piece) const {
   std::string recipe = graph(piece);
-  for (const Rung& rung : ladder_) recipe += fmt::format(" {}", fmt::join(encoder(piece, rung), " "));
+  for (const Rung& rung : ladder_)
+    recipe += fmt::format(" {}", fmt::join(encoder(piece, rung), " "));
   return recipe;
 }
 

@@ -41,6 +41,7 @@ class PicturePass {
 
   // For FFmpeg, which may be given more outputs after them. It writes the filters into `folder`.
   Arguments arguments(Piece piece, const std::filesystem::path& folder, std::size_t threads) const;
+  Arguments encoder(Piece piece, const Rung& rung) const;
   // All that decides what it makes of the source.
   std::string recipe(Piece piece) const;
   // Whether the decoder complained, by FFmpeg's messages.
@@ -48,7 +49,6 @@ class PicturePass {
 
  private:
   std::string graph(Piece piece) const;
-  Arguments encoder(Piece piece, const Rung& rung) const;
 
   const Source& source_;
   const std::vector<Rung>& ladder_;

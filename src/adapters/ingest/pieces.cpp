@@ -132,6 +132,7 @@ class Pieces {
   }
 
   bool join(const PictureFiles& files, const fs::path& captioned) const {
+    for (const fs::path& earlier : parts_of(files)) fs::remove(earlier);
     std::string seam;
     for (std::size_t piece = 0; piece < pieces_.size(); ++piece) {
       unpack_onto(file_of(piece), files);

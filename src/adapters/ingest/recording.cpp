@@ -7,6 +7,8 @@
 #include <random>
 
 #include "adapters/ingest/extras.h"
+#include "adapters/ingest/pieces.h"
+#include "adapters/ingest/ready_picture.h"
 #include "adapters/media/frame_file.h"
 #include "adapters/media/in_parallel.h"
 
@@ -81,7 +83,41 @@ StoredRendition write_rendition(const Recording& recording, const Packets& sound
   return rendition;
 }
 
+std::vector<Rung> still_to_encode(std::vector<Rung> ladder,
+                                  const std::optional<ReadyPicture>& ready) {
+  if (ready) ladder.erase(ladder.begin() + static_cast<std::ptrdiff_t>(ready->rung));
+  return ladder;
+}
+
+// As transcode(), but a picture that is ready for its rung is kept. Making the others decodes it,
+// and so shows whether it is sound.
+Transcoded copy_or_transcode(const Source& source, const std::vector<Rung>& ladder,
+                             Frame key_interval, const fs::path& folder, const Progress& progress,
+                             Warnings& warnings) {
+  if (const auto ready = find_ready_picture(source, ladder, key_interval, folder)) {
+    Warnings with_its_own = warnings;
+    Transcoded files = transcode(source, still_to_encode(ladder, ready), key_interval, folder,
+                                 progress, with_its_own);
+    if (!files.flawed_picture) {
+      files.pictures.insert(files.pictures.begin() + static_cast<std::ptrdiff_t>(ready->rung),
+                            ready->file);
+      warnings = std::move(with_its_own);
+      return files;
+    }
+  }
+  return transcode(source, ladder, key_interval, folder, progress, warnings);
+}
+
 }  // namespace
+
+void help_with_recording(const Source& source, Frame key_interval, const fs::path& folder) {
+  if (cut_into_pieces(source, key_interval).size() < 2) return;
+  Warnings not_its_business;
+  const std::vector<Rung> ladder = choose_ladder(source, not_its_business);
+  const std::vector<Rung> rungs =
+      still_to_encode(ladder, find_ready_picture(source, ladder, key_interval, folder));
+  help_with_pieces(PicturePass(source, rungs, key_interval, not_its_business), folder);
+}
 
 Recording make_recording(const Source& source, Frame key_interval, const fs::path& folder,
                          const Progress& progress, Warnings& warnings) {
@@ -89,8 +125,8 @@ Recording make_recording(const Source& source, Frame key_interval, const fs::pat
                       .key_interval = source.picture ? key_interval : 1,
                       .sound = source.sound.has_value()};
   const auto ladder = source.picture ? choose_ladder(source, warnings) : std::vector<Rung>{};
-  const Transcoded files = transcode(source, ladder, key_interval, folder,
-                                     part_of(progress, 0, kTranscodingShare), warnings);
+  const Transcoded files = copy_or_transcode(source, ladder, key_interval, folder,
+                                             part_of(progress, 0, kTranscodingShare), warnings);
   const Packets sound(files.sound, recording.frames);
   if (ladder.empty()) {
     recording.renditions.push_back(write_rendition(recording, sound, {}, {}, folder));

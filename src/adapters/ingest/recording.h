@@ -10,4 +10,8 @@ Recording make_recording(const Source& source, Frame key_interval,
                          const std::filesystem::path& folder, const Progress& progress,
                          Warnings& warnings);
 
+// Makes pieces for the crew's store, from which make_recording() takes them.
+void help_with_recording(const Source& source, Frame key_interval,
+                         const std::filesystem::path& folder);
+
 }  // namespace convoy::media

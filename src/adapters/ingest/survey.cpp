@@ -47,8 +47,8 @@ Spans gaps_in(const Spans& spans, double shortest) {
 
 struct Scan {
   ProgramResult result;
-  double overlap = 0;  // The most sound that has one time, in seconds.
-  Spans zeros;         // In the sound's packets.
+  double overlap = 0;        // The most sound that has one time, in seconds.
+  Spans zeros;               // In the sound's packets.
   std::vector<double> keys;  // Of the picture. None if its clock ever stands still or goes back.
 };
 
@@ -73,6 +73,7 @@ Scan scan_packets(Source& source) {
   if (source.picture) {
     const Passages& passages = source.picture->passages;
     source.picture_spans = source.pictures_read = timeline.spans(0);
+    source.picture_packets = timeline.packets(0);
     source.picture_beginnings = timeline.beginnings(0);
     // A passage shows a picture throughout, also one that began before it.
     if (!passages.empty() && !source.pictures_read.empty()) {
@@ -299,8 +300,8 @@ void warn_of_late_tracks(const Source& source, const Headers& headers, const Sca
 bool can_be_entered(const Source& source, const Headers& headers) {
   const bool indexed = headers.format == "matroska,webm" ||
                        (headers.format.starts_with("mov,") && !is_mp4_in_fragments(source.file));
-  return indexed && source.picture && !source.picture->edited &&
-         source.picture->passages.empty() && !source.damaged;
+  return indexed && source.picture && !source.picture->edited && source.picture->passages.empty() &&
+         !source.damaged;
 }
 
 void warn_of_gaps(const Source& source, Warnings& warnings) {
@@ -318,8 +319,8 @@ Arguments Source::input_from(double seconds, std::size_t decoders) const {
   Arguments arguments{"-dts_delta_threshold", fmt::format("{}", longest_gap_seconds)};
   append(arguments, {"-threads", std::to_string(decoders)});
   if (seconds > 0) {
-    append(arguments,
-           {"-copyts", "-start_at_zero", "-noaccurate_seek", "-ss", fmt::format("{:.6f}", seconds)});
+    append(arguments, {"-copyts", "-start_at_zero", "-noaccurate_seek", "-ss",
+                       fmt::format("{:.6f}", seconds)});
   }
   append(arguments, input_arguments(file));
   return arguments;
@@ -347,8 +348,8 @@ Spans Source::parts() const {
   return parts;
 }
 
-Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
-              Warnings& warnings, const Crew& crew) {
+Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch, Warnings& warnings,
+              const Crew& crew) {
   Headers headers = read_headers(file);
   // Their tables come last, and for still slides may be as large as the rest.
   const bool has_tables = headers.format.starts_with("mov,") || headers.format == "avi";

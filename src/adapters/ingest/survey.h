@@ -32,7 +32,8 @@ struct Source {
   std::vector<std::pair<Look, Span>> looks;  // Of the picture, one after another.
   // The times of the key frames from which it can be read, in order. None if it must be read whole.
   std::vector<double> entries;
-  Frame frames = 0;                          // To the end of the longer one.
+  std::size_t picture_packets = 0;
+  Frame frames = 0;  // To the end of the longer one.
   bool damaged = false;
   std::size_t threads = 0;  // For each decoder and encoder. 0 leaves it to FFmpeg.
   Crew crew;

@@ -193,8 +193,8 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
       Arguments arguments = pass.arguments(pass.whole(), folder, source.threads);
       // FFmpeg mends a clock that jumps by all the tracks that it reads. Such a file is never cut.
       if (!cut) append(arguments, sound.outputs());
-      damaged |= pass.met_damage(
-          ffmpeg(arguments, source.frames, part_of(progress, 0, cut ? 1 : share)));
+      damaged |=
+          pass.met_damage(ffmpeg(arguments, source.frames, part_of(progress, 0, cut ? 1 : share)));
       fs::remove_all(captioned);
       fs::create_directory(captioned);
       fs::rename(files.captioned, captioned / "whole.mkv");
@@ -202,13 +202,14 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
     explained = check_pictures(source, files.times, warnings);
     if (!cut) sound.encode(part_of(progress, share, 1));
   }
+  const bool flawed_picture = damaged || explained;
   warnings.insert(warnings.end(), sound.warnings().begin(), sound.warnings().end());
   if (damaged && !explained && !sound.lost_some()) {
     warnings.push_back(fmt::format(
         "it is damaged or breaks off, and all that could be read is kept: {}; check it by watching",
         clock_text(static_cast<double>(source.frames) / kFramesPerSecond)));
   }
-  return {files.pictures, sound.encoded()};
+  return {files.pictures, sound.encoded(), flawed_picture};
 }
 
 void make_poster(const fs::path& picture, Frame frame, const fs::path& poster) {

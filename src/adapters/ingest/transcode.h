@@ -15,6 +15,7 @@ inline constexpr const char* kClosedCaptionsFolder = "closed-captions";
 struct Transcoded {
   std::vector<std::filesystem::path> pictures;  // H.264, Annex B. One for each rung.
   std::filesystem::path sound;                  // Opus, in MP4. Empty if there is none.
+  bool flawed_picture = false;  // Some of it may not have been decoded as it was recorded.
 };
 
 // Writes into `folder`, and compares what was decoded with what the survey found. It warns of what

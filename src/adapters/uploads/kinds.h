@@ -26,7 +26,7 @@ inline constexpr std::array kKinds{
     Kind{kVisits},           Kind{kOriginals, false},  // Each goes with its lecture or record.
     Kind{kDeletions, false},                           // What they delete is not copied.
     Kind{kWaits, false},                               // They begin again.
-    Kind{kPieces, false},  // They are made again.
+    Kind{kPieces, false},                              // They are made again.
     Kind{kCopyNotes, false}};
 
 }  // namespace convoy::uploads

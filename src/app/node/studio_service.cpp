@@ -43,7 +43,7 @@ class StudioService final : public Service, LinkHandler {
               "Uploads in the library that wait for a studio");
     out.counter("conversions", studio_.converter().converted(), "Uploads made into lectures");
     out.counter("converted_pieces", studio_.converter().pieces_made(),
- "Pieces of recordings that it has made, also for other studios");
+                "Pieces of recordings that it has made, also for other studios");
     out.counter("failed_conversions", studio_.converter().failures(),
                 "Conversions that failed, though no fault was found in the file");
     out.counter("failed_copies", studio_.copier().failures(),

@@ -64,9 +64,7 @@ media::Warnings carry_out(const Task& task) {
         say("thousandths " + std::to_string(share));
       }
     };
-    warnings =
-        media::ingest(media::MediaFolder(output), request, progress)
-            .warnings;
+    warnings = media::ingest(media::MediaFolder(output), request, progress).warnings;
   }
   return warnings;
 }

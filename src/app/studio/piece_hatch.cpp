@@ -50,7 +50,8 @@ void PieceHatch::keep(const std::string& name, const fs::path& file) {
   say_(std::string(kMade) + name);
 }
 
-PieceClerk::PieceClerk(const fs::path& workshop, uploads::StoredPieces pieces, Role role, std::atomic<std::uint64_t>& made)
+PieceClerk::PieceClerk(const fs::path& workshop, uploads::StoredPieces pieces, Role role,
+                       std::atomic<std::uint64_t>& made)
     : folder_(workshop / kFolder), pieces_(std::move(pieces)), role_(role), made_(made) {
   fs::create_directory(folder_);
 }

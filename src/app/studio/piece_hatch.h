@@ -35,7 +35,7 @@ class PieceClerk {
 
   // It counts in `made` each piece that the conversion makes.
   PieceClerk(const std::filesystem::path& workshop, uploads::StoredPieces pieces, Role role,
- std::atomic<std::uint64_t>& made);
+             std::atomic<std::uint64_t>& made);
 
   // It ignores a line that is about something else.
   void hear(std::string_view line);

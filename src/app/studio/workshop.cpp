@@ -21,7 +21,9 @@ constexpr std::size_t kMostProcesses = 32;
 constexpr std::size_t kMostWarnings = 50;
 constexpr std::size_t kLongestMessage = 1000;
 
-std::uint64_t memory_in_all(std::uint32_t memory_mib) { return std::uint64_t{2} * memory_mib << 20U; }
+std::uint64_t memory_in_all(std::uint32_t memory_mib) {
+  return std::uint64_t{2} * memory_mib << 20U;
+}
 
 void require_small(const fs::path& file) {
   if (fs::file_size(file) > kLargestSmallOutput)
@@ -58,7 +60,8 @@ void Workshop::run(const std::vector<std::string>& task, const Watch& watch) {
   bool done = false;
   const auto ending = sandbox::run_watched(
       std::move(command),
-      {watch.longest, kLongestWithoutProgress, memory_in_all(memory_mib_), kMostProcesses + watch.cores},
+      {watch.longest, kLongestWithoutProgress, memory_in_all(memory_mib_),
+       kMostProcesses + watch.cores},
       watch.stop,
       [&](std::string_view line) {
         const std::string text(line.substr(line.find(' ') + 1, kLongestMessage));
@@ -93,7 +96,8 @@ void Workshop::run_conversion(const std::string& kind, const media::Crew& crew, 
       {kLongestConversion, crew.cores, stop, on_line, [this] { require_room(); }});
 }
 
-void Workshop::make_pieces(const media::Crew& crew, PieceClerk& clerk, const std::stop_token& stop) {
+void Workshop::make_pieces(const media::Crew& crew, PieceClerk& clerk,
+                           const std::stop_token& stop) {
   run_conversion("pieces", crew, clerk, stop, {});
 }
 
@@ -128,7 +132,8 @@ std::string Workshop::make_poster() {
 
 void Workshop::mux_copies(const media::Lecture& lecture, const std::stop_token& stop) {
   write_file(input(), encode(lecture));
-  run({"copies"}, {.longest = kLongestConversion, .stop = stop, .check = [this] { require_disk(); }});
+  run({"copies"},
+      {.longest = kLongestConversion, .stop = stop, .check = [this] { require_disk(); }});
 }
 
 std::string Workshop::small_output() const {

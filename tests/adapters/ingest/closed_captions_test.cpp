@@ -13,8 +13,9 @@ class ClosedCaptionsTest : public IngestTest {
  protected:
   // These pairs of bytes go out from that second, one to a picture. It lasts twice as long.
   fs::path captioned(char kind, const std::string& pairs, std::size_t second = 2) {
-    const std::string plain =
-        read_file(make("plain.h264", fmt::format("-f lavfi -i testsrc2=s=32x32:r=30:d={} -bf 0 -threads 1", 2 * second)));
+    const std::string plain = read_file(
+        make("plain.h264",
+             fmt::format("-f lavfi -i testsrc2=s=32x32:r=30:d={} -bf 0 -threads 1", 2 * second)));
     std::string units;
     std::size_t picture = 0;
     for (std::size_t at = 0; at < plain.size(); ++at) {

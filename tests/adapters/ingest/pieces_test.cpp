@@ -70,9 +70,9 @@ class PiecesTest : public IngestTest {
     std::vector<std::string> encoders;  // Each signs its first frame.
     const std::string stream = read_file(files.pictures[0]);
     result.pieces = boost::find_all(encoders, stream, "x264 - core").size();
-    result.pictures = read_file(
-        make("seen.gray", "-xerror -vf scale=2:2:flags=area -pix_fmt gray -f rawvideo",
-             files.pictures[0]));
+    result.pictures =
+        read_file(make("seen.gray", "-xerror -vf scale=2:2:flags=area -pix_fmt gray -f rawvideo",
+                       files.pictures[0]));
     EXPECT_EQ(result.pictures.size(), 4 * source.frames);
     if (source.sound) result.sound = read_file(files.sound);
     return result;
@@ -150,8 +150,8 @@ TEST_F(PiecesTest, AnInterlacedPictureHasItsNeighboursAtASeam) {
 TEST_F(PiecesTest, EachPieceFollowsAChangeOfSizeAndColours) {
   write_file(scratch / "parts.h264",
              read_file(make("a.h264", counting("25", 15) + ",scale=64:32 -bf 0 -g 25")) +
-                 read_file(make("b.h264", counting("25", 18) +
-                                              ",scale=32:48 -bf 0 -g 25 -colorspace bt709")));
+                 read_file(make(
+                     "b.h264", counting("25", 18) + ",scale=32:48 -bf 0 -g 25 -colorspace bt709")));
   expect_as_whole(make("a.mp4", "-r 25 -i " + (scratch / "parts.h264").string() + " -c copy"), 2);
 }
 
@@ -164,8 +164,8 @@ TEST_F(PiecesTest, AFileWithFalseKeyFramesIsConvertedWhole) {
   Source source = survey(file, {}, scratch, warnings);
   source.entries = {0, 20};
   const std::vector<Rung> ladder = choose_ladder(source, warnings);
-  EXPECT_FALSE(make_in_pieces(
-      PicturePass(source, ladder, kKeyInterval, warnings), scratch, scratch, [] {}, {}));
+  EXPECT_FALSE(make_in_pieces(PicturePass(source, ladder, kKeyInterval, warnings), scratch, scratch,
+                              [] {}, {}));
 }
 
 TEST_F(PiecesTest, DamageIsReportedAsForTheWhole) {
