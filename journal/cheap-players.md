@@ -107,3 +107,8 @@ Huge pages for all processes gave 87.1 against 103.4, but the edges and the stor
 
 The cluster gained 4.4% and the generator 5.0%. Two runs of the plain build had violations, 232 and 6, which were not traced.
 **Neither is kept.** Half of the time is the kernel's, and a profile would make `./run.sh` build twice, with a cluster's run between.
+
+## The count of streams
+
+The generator asks every stream server and edge for its counters each second. It made a TLS handshake for each question, which with 200 servers was five times as many as one machine's players made.
+It now keeps those connections. We did not time the gain apart.

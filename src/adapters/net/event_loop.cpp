@@ -380,7 +380,7 @@ Address EventLoop::listen_http(const Address& address, HttpHandler handler, Tls 
   return state_->listen(address, state_->serve_http(start, std::move(context))).address();
 }
 
-void EventLoop::fetch(HttpCall call, std::function<void(HttpResult)> done) {
+void EventLoop::fetch(HttpCall call, std::function<void(HttpResult)> done, LinkId* kept) {
   const auto url = parse_http_url(call.url);
   if (!url) {
     return post([done = std::move(done), error = call.url + " is not an http or https URL"] {
@@ -392,12 +392,19 @@ void EventLoop::fetch(HttpCall call, std::function<void(HttpResult)> done) {
     call.tls = state_->system_tls;
   }
   call.headers.emplace("Host", url->address);
-  call.headers.emplace("Connection", "close");
-  auto session =
-      make_http_client_session(format_request(call.method, url->target, call.headers, call.body),
-                               call.method == "HEAD", std::move(done));
-  state_->dial(url->address, url->secure ? call.tls : nullptr, std::move(session),
-               state_->counters.http, call.timeout);
+  if (kept == nullptr) call.headers.emplace("Connection", "close");
+  HttpExchange exchange{
+      .request = format_request(call.method, url->target, call.headers, call.body),
+      .is_head = call.method == "HEAD",
+      .keeps_connection = kept != nullptr,
+      .timeout = call.timeout,
+      .done = std::move(done)};
+  const TcpConnection* open = kept != nullptr ? state_->connections.find(*kept) : nullptr;
+  if (open != nullptr && ask_again(open->protocol(), exchange)) return;
+  const LinkId link = state_->dial(url->address, url->secure ? call.tls : nullptr,
+                                   make_http_client_session(std::move(exchange)),
+                                   state_->counters.http, call.timeout);
+  if (kept != nullptr) *kept = link;
 }
 
 LinkId EventLoop::dial_node(const Address& address, LinkHandler& handler) {

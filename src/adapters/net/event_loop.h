@@ -128,8 +128,9 @@ class EventLoop final : public Network {
   Address listen_http(const Address& address, HttpHandler handler, Tls tls = nullptr,
                       LinkHandler* nodes = nullptr);
 
-  // Calls `done` once, later, on the loop's thread.
-  void fetch(HttpCall call, std::function<void(HttpResult)> done);
+  // Calls `done` once, later, on the loop's thread. Calls to one server that are given the same
+  // `kept`, which begins as 0, share a connection while they come within the call's timeout.
+  void fetch(HttpCall call, std::function<void(HttpResult)> done, LinkId* kept = nullptr);
 
   LinkId dial_node(const Address& address, LinkHandler& handler) override;
   LinkId dial_for_video(const Address& address, VideoLinkHandler& handler) override;

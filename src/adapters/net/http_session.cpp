@@ -130,34 +130,48 @@ class ServerSession final : public Protocol {
 
 class ClientSession final : public Protocol {
  public:
-  ClientSession(std::string request, bool is_head, std::function<void(HttpResult)> done)
-      : request_(std::move(request)), parser_(is_head), done_(std::move(done)) {}
+  explicit ClientSession(HttpExchange exchange) { prepare(std::move(exchange)); }
 
-  void on_start(Time /*now*/) override { connection().write(std::move(request_)); }
+  bool idle() const { return exchange_.keeps_connection && !exchange_.done; }
+
+  void ask_again(HttpExchange exchange) {
+    prepare(std::move(exchange));
+    connection().set_timeout(exchange_.timeout);
+    connection().write(std::move(exchange_.request));
+  }
+
+  void on_start(Time /*now*/) override { connection().write(std::move(exchange_.request)); }
 
   std::size_t on_bytes(Time /*now*/, std::span<char> bytes) override {
-    const std::size_t used = parser_.put(bytes);
-    if (parser_.state() == ParseState::kDone) {
-      connection().finish(1s, FirstToClose::kPeer);
-      std::exchange(done_, nullptr)({parser_.take_response()});
-    } else if (parser_.state() != ParseState::kIncomplete) {
+    const std::size_t used = idle() ? 0 : parser_->put(bytes);
+    if (!idle() && parser_->state() == ParseState::kDone) {
+      exchange_.keeps_connection ? connection().set_timeout(exchange_.timeout)
+                                 : connection().finish(1s, FirstToClose::kPeer);
+      std::exchange(exchange_.done, nullptr)({parser_->take_response()});
+    } else if (parser_->state() != ParseState::kIncomplete) {
       connection().abort("the answer is not valid HTTP, or is too large");
     }
     return used;
   }
 
   void on_end(Time /*now*/, std::string_view failure) override {
-    if (!done_) return;
-    if (failure.empty()) parser_.put_end_of_stream();
-    if (parser_.state() == ParseState::kDone) return done_({parser_.take_response()});
-    done_({.error = connection().peer() + ": " +
-                    std::string(failure.empty() ? "closed before it had answered" : failure)});
+    exchange_.keeps_connection = false;
+    if (!exchange_.done) return;
+    if (failure.empty()) parser_->put_end_of_stream();
+    if (parser_->state() == ParseState::kDone) return exchange_.done({parser_->take_response()});
+    exchange_.done(
+        {.error = connection().peer() + ": " +
+                  std::string(failure.empty() ? "closed before it had answered" : failure)});
   }
 
  private:
-  std::string request_;
-  ResponseParser parser_;
-  std::function<void(HttpResult)> done_;
+  void prepare(HttpExchange exchange) {
+    exchange_ = std::move(exchange);
+    parser_.emplace(exchange_.is_head);
+  }
+
+  HttpExchange exchange_;
+  std::optional<ResponseParser> parser_;
 };
 
 }  // namespace
@@ -176,9 +190,15 @@ std::unique_ptr<Protocol> make_http_server_session(HttpServerContext& context) {
   return std::make_unique<ServerSession>(context);
 }
 
-std::unique_ptr<Protocol> make_http_client_session(std::string request, bool is_head,
-                                                   std::function<void(HttpResult)> done) {
-  return std::make_unique<ClientSession>(std::move(request), is_head, std::move(done));
+std::unique_ptr<Protocol> make_http_client_session(HttpExchange exchange) {
+  return std::make_unique<ClientSession>(std::move(exchange));
+}
+
+bool ask_again(Protocol& session, HttpExchange& exchange) {
+  auto* client = dynamic_cast<ClientSession*>(&session);
+  if (client == nullptr || !client->idle()) return false;
+  client->ask_again(std::move(exchange));
+  return true;
 }
 
 }  // namespace convoy::net

@@ -24,8 +24,16 @@ void answer(const HttpHandler& handler, const HttpRequest& request, const HttpRe
 
 std::unique_ptr<Protocol> make_http_server_session(HttpServerContext& context);
 
-// Makes one request, and calls `done` once.
-std::unique_ptr<Protocol> make_http_client_session(std::string request, bool is_head,
-                                                   std::function<void(HttpResult)> done);
+struct HttpExchange {
+  std::string request;
+  bool is_head = false;
+  bool keeps_connection = false;  // After the answer, for one more `timeout`.
+  Duration timeout{};
+  std::function<void(HttpResult)> done;  // Is called once.
+};
+
+std::unique_ptr<Protocol> make_http_client_session(HttpExchange exchange);
+// Takes the exchange only if that is a client's session whose connection is kept and idle.
+bool ask_again(Protocol& session, HttpExchange& exchange);
 
 }  // namespace convoy::net

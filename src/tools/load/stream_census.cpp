@@ -67,11 +67,13 @@ Time StreamCensus::poll(Time now) {
   for (Server& server : servers_) {
     if (std::exchange(server.asking, true)) continue;
     if (server.answering && server.last) open += server.last->streams;
-    loop_.fetch({.url = server.url,
-                 .headers = {{"Authorization", "Bearer " + token_}},
-                 .timeout = 2s,
-                 .tls = tls_},
-                [this, &server](const net::HttpResult& result) { on_answer(server, result); });
+    loop_.fetch(
+        {.url = server.url,
+         .headers = {{"Authorization", "Bearer " + token_}},
+         .timeout = 2s,
+         .tls = tls_},
+        [this, &server](const net::HttpResult& result) { on_answer(server, result); },
+        &server.link);
   }
   counts_.peak_streams = std::max(counts_.peak_streams, open);
   return next_round_ = start_ + std::chrono::floor<std::chrono::seconds>(now - start_) + 1s;

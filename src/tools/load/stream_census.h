@@ -38,6 +38,7 @@ class StreamCensus : public Actor {
   struct Server {
     std::string url;
     std::optional<ServerSample> last;
+    LinkId link = 0;
     bool asking = false;
     bool answering = false;
   };

@@ -38,6 +38,26 @@ struct Http : testing::Test {
   }
 };
 
+TEST_F(Http, CallsShareAKeptConnectionAndReplaceOneThatHasClosed) {
+  LinkId kept = 0;
+  const auto link_of_call = [&] {
+    std::optional<HttpResult> result;
+    loop.fetch(
+        {.url = "http://" + address + "/", .timeout = 60s},
+        [&](HttpResult answered) { result = std::move(answered); }, &kept);
+    run_until(loop, [&] { return result.has_value(); });
+    EXPECT_EQ(result.value().response.value().body, "hello");
+    return kept;
+  };
+  const LinkId first = link_of_call();
+  EXPECT_EQ(link_of_call(), first);
+  EXPECT_EQ(link_of_call(), first);
+  loop.reset(first);
+  run_until(loop, [&] { return loop.counters().http.connections == 0; });
+  EXPECT_NE(link_of_call(), first);
+  EXPECT_EQ(requests.size(), 4);
+}
+
 TEST_F(Http, DecodesTheRequestAndCarriesALateLargeReply) {
   answer = [&](const HttpReply& reply) {
     loop.post([reply] { reply({.status = 201, .body = patterned(5'000'000)}); });
