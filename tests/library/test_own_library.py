@@ -118,6 +118,22 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
             self.cluster.start()
             self.cluster.run("lectures", "restored")
 
+    def test_an_id_that_no_node_has_read_is_not_used_again(self):
+        self.lecture()
+        backup = self.back_up()
+        lost = self.ingest()
+        self.cluster.stop()
+        try:
+            for _ in range(2):
+                self.put_back(backup)
+                lost, earlier = self.ingest(), lost
+                self.assertGreater(lost, earlier)
+            self.put_back(backup)
+        finally:
+            self.cluster.start()
+            self.cluster.run("lectures", "restored")
+        self.assertGreater(self.ingest(), lost)
+
     def check_the_folders_of_units(self, lost):
         """The settings name no `data`, as in the package."""
         mount = 'mount -t tmpfs none /var/lib && ln -s "$0" /var/lib/convoy && exec "$@"'

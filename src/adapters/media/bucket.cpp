@@ -337,6 +337,7 @@ LectureId Bucket::claim_id() const {
   // By this text a writer knows its own claim, if the store's answer is lost.
   const std::string claim = fmt::format("taken {:08x}{:08x}", random_number(), random_number());
   while (!put_if(claim_key(id), claim, std::nullopt)) ++id;
+  tell_cluster(id);
   return id;
 }
 

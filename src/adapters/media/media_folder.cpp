@@ -200,6 +200,7 @@ LectureId MediaFolder::claim_id() const {
   LectureId id = std::max(highest_id(), taken) + 1;
   while (!fs::create_directory(claims / std::to_string(id))) ++id;
   sync_to_disk(claims);
+  tell_cluster(id);
   return id;
 }
 

@@ -52,6 +52,8 @@ class ClusterKnowledge {
   virtual Editions ask() = 0;
   // By the last answer.
   virtual LibraryId library() = 0;
+  // Has the nodes remember that this id is given out, as far as they can be reached.
+  virtual void tell_taken(LectureId id) = 0;
 };
 
 // A node's viewers cannot wait for a store to recover, but a command can.
@@ -175,6 +177,10 @@ class Storage {
   virtual void write_generation(EditionNumber generation, LectureId taken) const = 0;
   // Empty if it heeds no cluster. Throws as require_own() does.
   Editions ask_cluster() const;
+  // Before a new id is used, so that no restore of the library can free it.
+  void tell_cluster(LectureId taken) const {
+    if (cluster_) cluster_->tell_taken(taken);
+  }
   // Whether the cluster knows a later description, so that an edit of this one would undo that.
   static bool is_behind(const Lecture& lecture, const Editions& known, EditionNumber generation);
   std::runtime_error behind(LectureId id) const;

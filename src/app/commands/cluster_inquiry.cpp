@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <random>
 
 #include "adapters/auth/key_folder.h"
 #include "adapters/net/event_loop.h"
 #include "app/commands/admin_client.h"
+#include "app/commands/taken_ids.h"
 #include "protocol/routing/edition_inquiry.h"
 #include "protocol/routing/member_memory.h"
 
@@ -35,14 +37,14 @@ struct Hearing final : Actor {
 };
 
 std::optional<Editions> hear(const Config& config, const std::vector<Address>& nodes,
-                             bool one_will_do) {
+                             bool one_will_do, LectureId taken = 0) {
   net::EventLoop loop({.cluster_secret = auth::read_cluster_secret(
                            auth::KeyFolder{config.keys.folder}.cluster_secret()),
                        .encrypt_node_links = config.cluster.encrypt,
                        .handshake_threads = 0});
   Hearing hearing(loop, one_will_do);
   loop.add(hearing);
-  hearing.inquiry.ask(nodes);
+  hearing.inquiry.ask(nodes, taken);
   loop.run();
   hearing.inquiry.hang_up();
   return hearing.inquiry.heard();
@@ -56,9 +58,9 @@ bool shares_a_node(const ClusterMap& map, const Config& config) {
   });
 }
 
-// What those of the nodes whose disks are on this machine knew when they stopped.
-std::optional<Editions> remembered_here(const Config& config) {
-  std::optional<Editions> known;
+// What those of the nodes whose disks are on this machine knew when they stopped, by their folders.
+std::map<std::filesystem::path, Editions> memories_here(const Config& config) {
+  std::map<std::filesystem::path, Editions> memories;
   for (const auto& [name, node] : config.nodes) {
     const std::filesystem::path folder =
         node.data.empty() ? std::filesystem::path(kFoldersOfUnits) / name : node.data;
@@ -70,9 +72,26 @@ std::optional<Editions> remembered_here(const Config& config) {
     const MemberMemory memory = MemberMemory::decode(read_file(file));
     // A unit of that name may be another cluster's.
     if (node.data.empty() && !shares_a_node(memory.map, config)) continue;
-    (known ? *known : known.emplace()).merge(memory.editions);
+    (memories[folder] = memory.editions).merge({.highest_lecture = taken_id_in(folder)});
   }
+  return memories;
+}
+
+std::optional<Editions> remembered_here(const Config& config) {
+  std::optional<Editions> known;
+  for (const auto& [folder, editions] : memories_here(config))
+    (known ? *known : known.emplace()).merge(editions);
   return known;
+}
+
+// A sample of those that keep what they know on their disks.
+std::vector<Address> edges_and_stream_servers(const Config& config) {
+  std::vector<Address> nodes = admin_addresses(config, "edge", config.cluster.edges);
+  std::ranges::copy(admin_addresses(config, "stream", {}), std::back_inserter(nodes));
+  std::ranges::shuffle(nodes, std::random_device());
+  nodes.resize(std::min(nodes.size(), EditionInquiry::kMostAsked));
+  for (Address& node : nodes) node += kNodeLinkPath;
+  return nodes;
 }
 
 }  // namespace
@@ -80,12 +99,24 @@ std::optional<Editions> remembered_here(const Config& config) {
 std::optional<Editions> ask_for_editions(const Config& config) {
   if (config.cluster.directors.empty()) return Editions();
   if (auto known = hear(config, config.cluster.directors, true)) return known;
-  std::vector<Address> nodes = admin_addresses(config, "edge", config.cluster.edges);
-  std::ranges::copy(admin_addresses(config, "stream", {}), std::back_inserter(nodes));
-  std::ranges::shuffle(nodes, std::random_device());
-  nodes.resize(std::min(nodes.size(), EditionInquiry::kMostAsked));
-  for (Address& node : nodes) node += kNodeLinkPath;
-  return hear(config, nodes, false);
+  return hear(config, edges_and_stream_servers(config), false);
+}
+
+// It does not stop the writer, as running nodes also learn the id from the library.
+void ClusterInquiry::tell_taken(LectureId id) {
+  const std::scoped_lock lock(mutex_);
+  if (config_.cluster.directors.empty()) return;
+  try {
+    const Time began = net::EventLoop::now();
+    const bool told = began >= rest_until_ && hear(config_, edges_and_stream_servers(config_),
+                                                   began < tells_in_haste_until_, id);
+    if (const Time now = net::EventLoop::now(); now - began >= EditionInquiry::kPatience)
+      tells_in_haste_until_ = now + kRestAfterSilence;
+    if (told || unheard_ == Unheard::kRefuse) return;
+    for (const auto& [folder, editions] : memories_here(config_)) leave_taken_id(folder, id);
+  } catch (const std::exception& error) {
+    spdlog::warn("cannot tell the cluster that the id {} is taken: {}", id, error.what());
+  }
 }
 
 Editions ClusterInquiry::ask() {

@@ -26,6 +26,7 @@ class ClusterInquiry final : public media::ClusterKnowledge {
 
   Editions ask() override;
   LibraryId library() override { return library_; }
+  void tell_taken(LectureId id) override;
 
  private:
   const Config config_;
@@ -34,6 +35,7 @@ class ClusterInquiry final : public media::ClusterKnowledge {
   std::mutex mutex_;
   std::optional<Editions> heard_;
   Time rest_until_{};
+  Time tells_in_haste_until_{};
 };
 
 }  // namespace convoy

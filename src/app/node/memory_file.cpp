@@ -5,13 +5,18 @@
 
 #include <boost/asio/post.hpp>
 
+#include "app/commands/taken_ids.h"
 #include "base/core/file.h"
 
 namespace convoy::node {
 
 MemberMemory MemoryFile::read() const {
   try {
-    if (const auto bytes = file_.read()) return MemberMemory::decode(*bytes);
+    if (const auto bytes = file_.read()) {
+      MemberMemory memory = MemberMemory::decode(*bytes);
+      memory.editions.merge({.highest_lecture = taken_id_in(folder_)});
+      return memory;
+    }
   } catch (const std::exception& error) {
     spdlog::warn("this node cannot serve before it hears a director: {}", error.what());
   }

@@ -35,12 +35,13 @@ class KeptFile {
 class MemoryFile {
  public:
   explicit MemoryFile(const std::filesystem::path& folder)
-      : file_(folder, MemberMemory::kFile, "the director's last word") {}
+      : folder_(folder), file_(folder, MemberMemory::kFile, "the director's last word") {}
 
   MemberMemory read() const;
   void write(const MemberMemory& memory) { file_.write(memory.encode()); }
 
  private:
+  std::filesystem::path folder_;
   KeptFile file_;
 };
 

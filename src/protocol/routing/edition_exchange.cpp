@@ -34,7 +34,11 @@ void EditionExchange::consult_library() {
   auto latest = library_ == nullptr ? nullptr : library_->editions();
   if (latest == librarys_) return;
   librarys_ = std::move(latest);
-  const Editions news = known_.merge(*librarys_);
+  take(*librarys_);
+}
+
+void EditionExchange::take(const Editions& editions) {
+  const Editions news = known_.merge(editions);
   if (unsent_) unsent_->merge(news);
 }
 

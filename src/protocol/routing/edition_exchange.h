@@ -30,9 +30,13 @@ class EditionExchange {
   bool waiting() const { return waiting_; }
   // Takes in what the library has read.
   void consult_library();
+  // Takes in an id that the library may not show yet.
+  void note_taken(LectureId id) { take({.highest_lecture = id}); }
   void add_to(control::ToDirector& message);
 
  private:
+  void take(const Editions& editions);
+
   EditionFollower* library_;
   Editions known_;
   std::optional<Editions> unsent_;  // Absent until the director has answered.

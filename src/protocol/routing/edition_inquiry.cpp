@@ -18,11 +18,14 @@ const std::string& question() {
 
 }  // namespace
 
-void EditionInquiry::ask(const std::vector<Address>& nodes) {
+void EditionInquiry::ask(const std::vector<Address>& nodes, LectureId taken) {
+  control::ToDirector news;
+  if (taken != 0) news.mutable_editions()->set_highest_lecture(taken);
+  const Bytes message = make_bytes(question() + news.SerializeAsString());
   for (const Address& node : nodes) {
     const LinkId link = network_.dial_node(node, *this);
     links_.insert(link);
-    network_.send(link, Encoding::kBinary, make_bytes(question()));
+    network_.send(link, Encoding::kBinary, message);
   }
 }
 
@@ -30,7 +33,16 @@ void EditionInquiry::hang_up() {
   for (const LinkId link : std::exchange(links_, {})) network_.close(link);
 }
 
-bool EditionInquiry::is_question(std::string_view message) { return message == question(); }
+bool EditionInquiry::is_question(std::string_view message) {
+  return message.starts_with(question());
+}
+
+LectureId EditionInquiry::taken_in(std::string_view asked) {
+  control::ToDirector parsed;
+  return parsed.ParseFromArray(asked.data(), static_cast<int>(asked.size()))
+             ? parsed.editions().highest_lecture()
+             : 0;
+}
 
 Bytes EditionInquiry::answer(const Editions& known) {
   control::ToMember message;

@@ -18,7 +18,8 @@ class EditionInquiry final : public LinkHandler {
 
   explicit EditionInquiry(Network& network) : network_(network) {}
 
-  void ask(const std::vector<Address>& nodes);
+  // An edge or a stream server can also be told of an id that has just been `taken`.
+  void ask(const std::vector<Address>& nodes, LectureId taken = 0);
   void hang_up();
   bool awaits_some() const { return !links_.empty(); }
   // All the answers so far, merged.
@@ -26,6 +27,7 @@ class EditionInquiry final : public LinkHandler {
 
   // For those who are asked.
   static bool is_question(std::string_view message);
+  static LectureId taken_in(std::string_view asked);
   static Bytes answer(const Editions& known);
 
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;

@@ -224,6 +224,10 @@ void Member::Questions::on_message(Time now, LinkId link, Encoding encoding,
   EditionExchange& editions = member.editions_;
   editions.consult_library();
   if (editions.waiting() && editions.known().empty()) return member.network_.close(link);
+  if (const LectureId taken = EditionInquiry::taken_in(message); taken != 0) {
+    editions.note_taken(taken);
+    member.remember(member.memory_due_ = now);
+  }
   member.network_.send(link, Encoding::kBinary, EditionInquiry::answer(editions.known()));
 }
 

@@ -20,7 +20,9 @@ using ::testing::Optional;
 struct MadeUpCluster : ClusterKnowledge {
   Editions ask() override { return known; }
   LibraryId library() override { return known.library; }
+  void tell_taken(LectureId id) override { told.push_back(id); }
   Editions known;
+  std::vector<LectureId> told;
 };
 
 class OwnLibraryTest : public ScratchTest {
