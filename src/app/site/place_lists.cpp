@@ -136,19 +136,22 @@ void PlaceLists::save(Time now, const Grant& grant, LectureId lecture,
 
   Saves saves(now, store_, {grant.student, lecture}, viewing);
   saves.set_lecture(*info);
-  const DatedSave dated = saves.dated(now, *save, /*with_play=*/true);
-  const bool hurried = save->awaited || save->claim;
   using enum PositionStore::Urgency;
-  store_.submit(now, {saves.key(), saves.update_for(now, dated), hurried ? kSoon : kRoutine},
-                [saves, dated, reply](Time then, const PositionStore::Result& result) mutable {
-                  const wire::EdgeMessage answer =
-                      result.quorum
-                          ? saves.answer(then, dated, result.record.value_or(PositionRecord()))
-                          : wire::Unsaved{dated.save.sequence};
-                  net::HttpResponse response{.body = wire::encode(answer)};
-                  if (!result.quorum) response.status = 503;
-                  reply(std::move(response));
-                });
+  const PositionStore::Urgency urgency = save->awaited || save->claim ? kSoon : kRoutine;
+  const auto failed = [reply, sequence = save->sequence](Time, const PositionStore::Result&) {
+    reply({.status = 503, .body = wire::encode(wire::EdgeMessage(wire::Unsaved{sequence}))});
+  };
+  auto write = [=, &store = store_,
+                dated = saves.receive(now, *save, /*with_play=*/true)](Time at) mutable {
+    const PlaceUpdate update = saves.update_for(at, dated);
+    store.submit(at, {saves.key(), update, urgency},
+                 [=](Time then, const PositionStore::Result& result) mutable {
+                   if (!result.quorum) return failed(then, result);
+                   const PositionRecord record = result.record.value_or(PositionRecord());
+                   reply({.body = wire::encode(saves.answer(then, dated, record))});
+                 });
+  };
+  with_clock(now, store_, saves.key(), urgency, std::move(write), failed);
 }
 
 }  // namespace convoy

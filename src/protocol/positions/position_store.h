@@ -58,7 +58,8 @@ class PositionStore {
   }
   // Somebody now waits for a routine write, so those that are being gathered leave.
   virtual void hurry() {}
-  // The time, as well as it is known. While the store keeps its data, no save's safety rests on it.
+  // The time, or 0 until the key's replicas have told theirs, which they do before they answer.
+  // While the store keeps its data, no save's safety rests on it.
   virtual WallTime clock(Time /*now*/, const PositionKey& /*key*/) const { return 0; }
   // No other client's `clock` is behind this.
   virtual WallTime least_clock(Time /*now*/, const PositionKey& /*key*/) const { return 0; }

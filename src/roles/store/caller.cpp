@@ -97,11 +97,12 @@ void Caller::probe(Time now, const Address& address, Serving serving) {
                      stale = now + patience_](Time then, const pb::Reply* reply) {
     --line.probes;
     if (then > stale) return;  // It waited unread while this process was frozen.
-    if (reply == nullptr || reply->status().phase() != pb::SERVING) return;
+    if (reply == nullptr || !reply->has_status()) return;
+    line.told_clock = true;
     if (const std::uint64_t clock = std::min(reply->status().clock(), kLatestEpoch); clock != 0) {
       line.clock_offset = static_cast<std::int64_t>(clock) * 1us - then.time_since_epoch();
     }
-    if (line.relayed()) return;
+    if (reply->status().phase() != pb::SERVING || line.relayed()) return;
     line.last_serving = then;
     line.store_served = reply->store();
     if (serving && line.store_served == store) serving(then);

@@ -50,6 +50,7 @@ class Caller final : public LinkHandler, public Actor {
     Time redialled = Time::min();  // When it last took a new link in place of a stalled one.
     // What to add to a Time for the time since 1970 by its clock, as a probe last found it.
     std::optional<Duration> clock_offset;
+    bool told_clock = false;  // Or that it has none.
     // By its paced clock, in its last answer.
     Day day_proven = 0;
     Day latest_day_proven = 0;

@@ -70,8 +70,8 @@ void IssuerStore::acknowledge(Time now, Slot slot, Time deadline, const Result& 
 }
 
 WallTime IssuerStore::clock(Time now, const PositionKey& key) const {
-  return client_.agreed_epoch(now, {first_.stored_id(issuer_, key.student), key.lecture},
-                              epoch_now());
+  return client_.known_epoch(now, {first_.stored_id(issuer_, key.student), key.lecture},
+                             epoch_now());
 }
 
 WallTime IssuerStore::least_clock(Time now, const PositionKey& key) const {

@@ -145,6 +145,14 @@ std::uint64_t StoreClient::agreed_epoch(Time now, const PositionKey& key, std::u
   return clocks[1] == 0 ? own : std::clamp(own, clocks[1], clocks[0]);
 }
 
+std::uint64_t StoreClient::known_epoch(Time now, const PositionKey& key, std::uint64_t own) const {
+  if (!layout_.known()) return 0;
+  const Shard& shard = layout_.shards[layout_.route(slot_for(key.student)).source];
+  const auto told = [&](const Member& member) { return caller_.seen(member.address).told_clock; };
+  const bool known = std::ranges::count_if(shard, told) >= (shard.size() > 1 ? 2 : 1);
+  return known ? agreed_epoch(now, key, own) : 0;
+}
+
 bool StoreClient::reaches(Time now, std::size_t shard) const {
   return reach_.reaches(network_.read_until(now), shard);
 }
@@ -264,6 +272,8 @@ void StoreClient::ask(Time now, Batch& batch) {
     for (std::size_t index = 0; index < members.size(); ++index) {
       if (!to_ask[index]) continue;
       const Seat seat{shard.shard, index};
+      if (!caller_.seen(layout_.at(seat).address).told_clock)
+        caller_.probe(now, layout_.at(seat).address);
       shard.waiting[index] =
           caller_.call(now, layout_.at(seat).address, batch.message,
                        [this, id = batch.message.id, seat](Time then, const pb::Reply* reply) {

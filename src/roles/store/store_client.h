@@ -55,6 +55,8 @@ class StoreClient final : public PositionStore, public Actor {
   // The time as an epoch: the median of `own` and the clocks of the key's two fastest replicas, so
   // that no one wrong clock counts. It is `own` until two have told theirs.
   std::uint64_t agreed_epoch(Time now, const PositionKey& key, std::uint64_t own) const;
+  // The same, but 0 until they have.
+  std::uint64_t known_epoch(Time now, const PositionKey& key, std::uint64_t own) const;
   // Takes that store, unless it has found a quorum of another.
   void keep_to(const Layout& layout);
   const Layout& layout() const { return layout_; }

@@ -55,7 +55,7 @@ class EdgeStore final : public PositionStore {
   }
   void hurry() override { client_.hurry(); }
   WallTime clock(Time now, const PositionKey& key) const override {
-    return client_.agreed_epoch(now, key, (now.time_since_epoch() + clock_offset_) / 1us);
+    return client_.known_epoch(now, key, (now.time_since_epoch() + clock_offset_) / 1us);
   }
   WallTime least_clock(Time now, const PositionKey& key) const override {
     return client_.agreed_epoch(now, key, 0);

@@ -22,7 +22,7 @@ void PositionWriter::on_admitted(const wire::Play& play, std::optional<Frame> sa
 
 void PositionWriter::save(Time now, const wire::Save& save, bool with_play) {
   if (!waiting_ || save.sequence >= waiting_->save.sequence)
-    waiting_ = saves_.dated(now, save, with_play);
+    waiting_ = saves_.receive(now, save, with_play);
   if (!busy_) answer_by_ = now + promise::kLongestSave - promise::kCoveredDelay;
   // The student's next start, on any device, should find a new viewing's place.
   if (save.awaited || save.interrupted || in_haste_ || saves_.is_new()) hurry();
@@ -56,8 +56,12 @@ void PositionWriter::begin_next(Time now) {
 
 void PositionWriter::write(Time now) {
   written_as_ = urgency();
-  store_.submit(now, {saves_.key(), saves_.update_for(now, in_hand_), written_as_},
-                std::bind_front(&PositionWriter::finish, shared_from_this(), ++writes_));
+  const auto finished = std::bind_front(&PositionWriter::finish, shared_from_this(), ++writes_);
+  const auto submit = [this, finished, number = writes_](Time then) {
+    if (number != writes_) return;
+    store_.submit(then, {saves_.key(), saves_.update_for(then, in_hand_), urgency()}, finished);
+  };
+  with_clock(now, store_, saves_.key(), written_as_, submit, finished);
 }
 
 void PositionWriter::finish(std::uint64_t write_number, Time now,

@@ -9,6 +9,20 @@ WallTime before(WallTime time, Duration by) { return time - std::min<WallTime>(t
 
 std::uint64_t for_wire(WallTime time) { return std::min(time, wire::kLargestInteger); }
 
+// It is `clock` at `now`.
+void date(DatedSave& dated, Time now, WallTime clock) {
+  dated.came = before(clock, now - std::min(dated.received, now));
+  if (dated.stamp != 0) {
+    dated.written_after = dated.stamp + dated.save.stamp_ago.value_or(0s) / 1us;
+    dated.recent = dated.written_after > before(dated.came, promise::kRecovery);
+  }
+  if (dated.earliest_sent) {
+    dated.written_after =
+        std::max(dated.written_after, before(dated.came, dated.received - *dated.earliest_sent));
+  }
+  dated.written_after = std::min(dated.written_after, dated.came);
+}
+
 }  // namespace
 
 std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
@@ -32,27 +46,25 @@ void Saves::begin_at(std::optional<Frame> frame) {
   client_ = frame.value_or(0);
 }
 
-DatedSave Saves::dated(Time now, const wire::Save& save, bool with_play) {
-  DatedSave dated{.save = save, .came = store_.clock(now, key_), .early = is_new()};
+DatedSave Saves::receive(Time now, const wire::Save& save, bool with_play) {
+  DatedSave dated{
+      .save = save, .early = is_new(), .received = now, .stamp = save.stamp.value_or(stamp_)};
   // The lecture's end is no bound, as a trim can be undone.
   dated.save.position = std::min(save.position, kNoPosition - 1);
-  if (const WallTime stamp = save.stamp.value_or(stamp_); stamp != 0) {
-    dated.written_after = stamp + save.stamp_ago.value_or(0s) / 1us;
-    dated.recent = dated.written_after > before(dated.came, promise::kRecovery);
-  }
   if (!with_play) {
     // The first one here was written after the admission, and the player's timer tells how much
     // later this one was.
     if (!first_pressed_ago_) first_pressed_ago_ = save.pressed_ago;
     const Duration later = save.pressed_ago.value_or(0s) - first_pressed_ago_.value_or(0s);
-    dated.written_after = std::max(dated.written_after, before(dated.came, now - opened_) +
-                                                            std::max<Duration>(later, 0s) / 1us);
+    dated.earliest_sent =
+        opened_ + std::clamp<Duration>(later, 0s, std::max<Duration>(now - opened_, 0s));
   }
-  dated.written_after = std::min(dated.written_after, dated.came);
   return dated;
 }
 
-PlaceUpdate Saves::update_for(Time now, const DatedSave& dated) const {
+PlaceUpdate Saves::update_for(Time now, DatedSave& dated) const {
+  const WallTime clock = store_.clock(now, key_);
+  if (dated.came == 0) date(dated, now, clock);
   const wire::Save& save = dated.save;
   const Duration paused_ago = save.paused_ago.value_or(0s);
   const WallTime pressed = save.pressed_ago ? before(dated.written_after, *save.pressed_ago) : 0;
@@ -72,7 +84,6 @@ PlaceUpdate Saves::update_for(Time now, const DatedSave& dated) const {
                      .cut = cut_};
   if (save.claim || (save.pressed_ago && save.paused_ago)) {
     // The first place may have been dated by a clock that is behind this one.
-    const WallTime clock = store_.clock(now, key_);
     const Duration doubt = (clock - std::min(clock, store_.least_clock(now, key_))) * 1us;
     // A ticket's stamp is later than the first place of its time, whatever the clocks say.
     const WallTime ticket = save.claim ? save.stamp.value_or(stamp_) : 0;

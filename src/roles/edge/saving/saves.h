@@ -13,14 +13,32 @@ inline LectureCut cut_of(const LectureInfo& lecture) {
   return {lecture.untrimmed_recording, {lecture.first, lecture.frames}};
 }
 
-// A save can be on its way for any time. These are by the store's clock.
+// A save can be on its way for any time.
 struct DatedSave {
   wire::Save save;
+  bool early = false;  // It came before its viewing had a row.
+  Time received{};
+  std::optional<Time> earliest_sent;  // As its connection shows.
+  WallTime stamp = 0;
+  // `update_for` sets these, by the store's clock.
   WallTime came = 0;
   WallTime written_after = 0;
   bool recent = false;  // Its stamp shows that it was not held up.
-  bool early = false;   // It came before its viewing had a row.
 };
+
+// Calls `write` once the store's clock is known, as a date by the edge's own could pass an erasure
+// or later saves. That takes a read just after the edge's start, and `failed` is told if it fails.
+template <typename Write, typename Failed>
+void with_clock(Time now, PositionStore& store, const PositionKey& key,
+                PositionStore::Urgency urgency, Write write, Failed failed) {
+  if (store.clock(now, key) != 0) return write(now);
+  store.submit(now, {.key = key, .urgency = std::max(urgency, PositionStore::Urgency::kPrompt)},
+               [&store, key, write, failed](Time then, const PositionStore::Result& read) mutable {
+                 if (!read.quorum) return failed(then, read);
+                 if (store.clock(then, key) != 0) return write(then);
+                 failed(then, PositionStore::Result{.failure = PositionStore::Failure::kUnsent});
+               });
+}
 
 // Turns one viewing's saves into writes, and what the store then holds into answers.
 // docs/positions.md gives the rules, and tests/model checks them.
@@ -40,8 +58,9 @@ class Saves {
   void follow_lecture(const LectureInfo& lecture) { cut_ = cut_of(lecture); }
   void begin_at(std::optional<Frame> frame);
   // One that came `with_play` was written before the admission.
-  DatedSave dated(Time now, const wire::Save& save, bool with_play);
-  PlaceUpdate update_for(Time now, const DatedSave& dated) const;
+  DatedSave receive(Time now, const wire::Save& save, bool with_play);
+  // The store's clock must be known.
+  PlaceUpdate update_for(Time now, DatedSave& dated) const;
   // True, once, if the viewing is first by a rank that a disk from before a loss of data could
   // beat. The save is then to be written again.
   bool renews_rank(Time now, const PositionStore::Result& result);
