@@ -15,7 +15,7 @@ Each save reaches either at any time, repeatedly or never.
 | | 3 saves, an erasure and another store's backup | 30,144 |
 | Rows, with lag | 3 saves: pauses; glances and the cap; an erasure and the cap | 193,034; 141,567; 99,062 |
 
-All hold, and all 15 planted bugs are caught. Clocks are right, browsers all differ, and a save comes to its edge once. The races cover those.
+These are the first figures. [Renewals and turns](renewals-and-turns.md) came later, with `room.pml`. All held, and all 15 planted bugs are caught. Clocks are right, browsers all differ, and a save comes to its edge once. The races cover those.
 
 With lag, glances, the cap and **four** saves it does not hold, after 7 million states. The quorum's cap takes a row, and the lagging replica brings back that viewing's earlier save, which it has dated later.
 An old place is then offered, as a glance. The search stops there, so those bounds are not checked for anything else.
@@ -55,6 +55,6 @@ Each replica decides for itself whether a save leads, and the highest rank wins.
 Letting an up-to-date replica veto it was considered: then a crossing save could take the lead from a device that had been told that it had it.
 
 An edge that has just started has only its own clock. If that is an hour fast, the stamps that it gives beat later saves, and can pass an erasure. A first run of the races judged these as if clocks were right:
-about one in 1,000 failed. Most of those that were traced had this cause, and the others a press within a second of repeated erasures, which is refused. Such races, about 30%, are now judged for loss alone.
+about one in 1,000 failed. Most of those that were traced had this cause, and the others a press within a second of repeated erasures, which is refused. Such races, about 30%, were then judged for loss alone. [That is mended](bugs/one-write-can-misorder-places.md), and they are judged in full.
 
 Replicas may cap different rows. With room for one spare row, spin shows each dropping what the other offers. The real cap has three to spare.

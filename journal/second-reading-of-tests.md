@@ -9,7 +9,7 @@ A listed change that is not named here is as strict, or went with its mechanism.
 |---|---|---|
 | `WentBack.ItDoesSoThoughEveryClockIsNowSlow` | The order | [A regression](bugs/old-rank-beats-slow-clocks.md), with a `KnownBug` test. The old assertions are back for a player that returns no rank |
 | `AfterALossTheViewingThatHadOvertakenAPlaceDoesSoAgain` | Players of 0.6.0 | The same file names it |
-| The races' order, and the storm's rule for pushing out | The order under lag, crossing saves and wrong clocks. About 30% of the races are judged for loss alone | [A regression that the design accepts](bugs/one-write-can-misorder-places.md) |
+| The races' order, and the storm's rule for pushing out | The order under lag, crossing saves and wrong clocks. About 30% of the races were judged for loss alone, until edges waited for the store's clock | [A regression that the design accepts](bugs/one-write-can-misorder-places.md) |
 | The four tests of `OrderlyStop` | Two of three replicas serving after an orderly restart | [A regression that a wrong answer forced](bugs/K44-restart-beside-dead-replica-stops-saving.md). Their successor is as strict on safety |
 | `ASecondLateSaveDoesNotPassFor…` | A replaced viewing's later save, at another frame, was listed only after a ticket | It is listed at once, so the student may be offered a place that they have passed. The manual says so |
 | `Ownership.OwesNothingToTheTicketsOfAnotherRecord` | Made-up numbers from a player. `rank` and `stamp` now order saves as `epoch` did | `Saving.AnAbsurdRankOrStamp…` has the plainest case. No race draws one |

@@ -62,6 +62,8 @@ Neither begins viewings, for which 0.6.0 made up to four writes. [Part of it has
 
 ## What is left
 
+These are limits. In the first two nothing that is stored tells what came before the erasure, and in the third the player does not.
+
 - What was played has no date. Where a restore deletes one row of a lecture for an erasure, all that lecture's play goes, and Watched with it.
 - An erasure that is dated in the future gets no generation from a restore. An old disk that turns up afterwards can show that student again.
 - A player that sends no `pressed_ms` saves with generation 0. If an erased student's shard has lost the erasure, her first save during the restore's reading of the store is deleted with the earlier ones.

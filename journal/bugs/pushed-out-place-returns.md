@@ -1,8 +1,8 @@
-# A place that was pushed out can return, and push out a later one
+# A place that was pushed out could return, and push out a later one
 
-**State:** open
+**State:** fixed, but for a limit: a restore or a lagging replica can still swap the two
 
-**Cost:** none yet
+**Cost:** 8 bytes for a row that has been pushed out
 
 Found by an independent tester (a model), in random visits to a real cluster. It needs five viewings of one lecture that are no glances, none of which continued from another, in several browsers.
 
@@ -14,7 +14,8 @@ Found by an independent tester (a model), in random visits to a real cluster. It
 C's first place is no longer offered, although this viewing was to replace only the one from which it continued. A press in one of two playing tabs can swap places likewise. So can a restore into a new store, as the place that a second tab saved last is then no longer spared.
 The first place is right, four are offered, and `export` still shows the other under `not_offered`.
 
-**Cause.** What to offer is decided on reading, among all rows, and a row that is pushed out stays until the cap takes it. When a place moves to another browser, another browser has the most.
+**Cause.** What to offer was decided among all rows alike, and a row that is pushed out stays until the cap takes it. When a place moves to another browser, another browser has the most.
 
-**Not fixed.** A save could leave a mark for each place that it pushes out. But a replica that lags would then mark another, and the merge would hide both. That needs the model first.
-Giving the new row the browser of its source would keep the choice, but then one browser's reloads could push out another's place.
+**Fix.** Each save [notes which places are pushed out](../renewals-and-turns.md), and those give way first. A restore, or a merge with a replica that saw other places, voids the notes. The plain rule then chooses once more, which is a limit.
+
+**Tests.** `FivePlaces.OneThatWasPushedOutDoesNotReturnInsteadOfAnother`, which failed without the fix, two more of that suite, and `tests/model/room.pml`.

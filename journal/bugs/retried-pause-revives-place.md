@@ -1,6 +1,6 @@
 # After an outage of the store, a paused tab's retry brought back a replaced place
 
-**State:** fixed, but for a retry that comes after 16 later places were left
+**State:** fixed, but for a limit: a retry that comes after 16 later places were left
 **Cost:** a mark of 44 bytes in the record for each place that was left
 
 An independent tester (a model) found it. Three replicas froze for 12 s, and a laptop paused meanwhile. Its save got `no_quorum`, but was stored when they woke. A phone continued from it before the laptop's next retry,
@@ -18,6 +18,9 @@ A tab that retries after more than 30 days finds no note, and is listed again.
 One list of notes for each record: enough reloads outrun it, and an erasure would have to find it.
 
 **Since [rows](../rows.md),** a mark in the record does the note's work, in the save's one write.
+
+**The limit.** A record keeps 16 marks. Once its mark has gone, the retry looks just like an old pause that was never stored, which must be kept.
+Taking such a pause for one that was pushed out would trade this fault for the loss of a place. More marks, or hashes of them, only move the limit. A note under another key is a second write.
 
 **Tests.** `Saving.ARetriedPauseIsListedOnlyIfItsPlaceWasReplacedAtAnotherFrame` and `ARetriedPauseWhosePlaceWasPushedOutPushesOutNoLaterOne`, which both failed without the fix.
 The script and its control exit 0, and so did the script with all replicas of 0.5.0, and with two replicas and one edge of it.

@@ -161,6 +161,7 @@ void Ledger::on_answer(const Floor& floor, const PositionRecord& record) {
   check_rows(floor, record, offers);
   check_erased(floor, record);
   if (erasing_ || floor.erasures != floor_.erasures) return;
+  note_pushed_out(record, offers);
   check_kept(floor, record, offers);
   check_order(floor, offers);
   note_replaced(record);
@@ -184,7 +185,7 @@ void Ledger::check_rows(const Floor& floor, const PositionRecord& record, const 
       complain(fmt::format("the place of viewing {} is taken for a glance", id));
     if (!place.is_glance() && !viewing.may_be_real)
       complain(fmt::format("the glance of viewing {} is taken for more", id));
-    if (in_step_ && floor.replaced.contains(id) && floor_.replaced.contains(id) &&
+    if (floor.replaced.contains(id) && floor_.replaced.contains(id) &&
         floor.replaced.at(id) == place.frame)
       complain(fmt::format("the replaced place of viewing {} is back", id));
   }
@@ -199,7 +200,9 @@ void Ledger::check_kept(const Floor& floor, const PositionRecord& record, const 
         viewing.excused < sequence)
       complain(fmt::format("save {} of viewing {} is lost to an earlier one", sequence, id));
     if (offer != nullptr || viewing.excused >= sequence) continue;
-    if (!is_pushed_out(id, viewing.saves[sequence], row, offers)) {
+    const bool stays_out = row != nullptr && viewing.pushed_out_at == row->frame &&
+                           std::ranges::count(offers, false, &Place::is_glance) == kPlaces;
+    if (!stays_out && !is_pushed_out(id, viewing.saves[sequence], row, offers)) {
       complain(fmt::format("save {} of viewing {} is lost", sequence, id));
       continue;
     }
@@ -230,7 +233,10 @@ bool Ledger::is_pushed_out(Id id, const Save& save, const Place* row, const Plac
   };
   const std::uint32_t own = viewings_[id].browser;
   const std::ptrdiff_t spared = real.front() == offers.front() ? 2 : 1;
+  // Behind a glance, it is the first of these.
+  const Id leader = std::ranges::max(real, {}, &Place::rank).viewing;
   return std::none_of(real.begin() + spared, real.end(), [&](const Place& place) {
+    if (place.viewing == leader) return false;
     const Moment stored = viewings_[place.viewing].saves[place.sequence].stored;
     const bool older = right_clocks_ && stored != 0 && stored < save.played;
     return crowd(place.client) > crowd(own) + 1 || (place.client == own && older && in_step_);
@@ -259,6 +265,17 @@ void Ledger::check_erased(const Floor& floor, const PositionRecord& record) {
   const auto is_foreign = [&](const Place& row) { return foreign_.contains(row.viewing); };
   if (floor.finished_erasure && std::ranges::any_of(record.rows, is_foreign))
     complain("a restore has undone an erasure");
+}
+
+// It may be before its save is acknowledged, and it stays out when the others change browsers.
+void Ledger::note_pushed_out(const PositionRecord& record, const Places& offers) {
+  for (const Place& row : record.rows) {
+    if (foreign_.contains(row.viewing) || row.is_glance() || find(offers, row.viewing) != nullptr)
+      continue;
+    Viewing& viewing = viewings_[row.viewing];
+    if (is_pushed_out(row.viewing, viewing.saves.at(row.sequence), &row, offers))
+      viewing.pushed_out_at = row.frame;
+  }
 }
 
 // Only if its viewing has not played since that save.

@@ -94,7 +94,8 @@ class Ledger {
     bool may_be_real = false;
     int writing = 0;
     Moment written = 0;
-    std::uint64_t excused = 0;  // Up to this sequence, its place may be gone.
+    std::uint64_t excused = 0;           // Up to this sequence, its place may be gone.
+    std::optional<Frame> pushed_out_at;  // In some answer, and by the rule.
   };
 
   Frame least_play_at(Frame frame) const;
@@ -103,6 +104,7 @@ class Ledger {
   bool is_pushed_out(Id id, const Save& save, const Place* row, const Places& offers);
   void check_order(const Floor& floor, const Places& offers);
   void check_erased(const Floor& floor, const PositionRecord& record);
+  void note_pushed_out(const PositionRecord& record, const Places& offers);
   void note_replaced(const PositionRecord& record);
 
   Moment clock_ = 0;

@@ -359,7 +359,7 @@ class Ownership : public ::testing::Test {
     EXPECT_GE(totals.takeovers, seeds / 2);
     EXPECT_GE(totals.kept, seeds / 2);
     EXPECT_GE(totals.capped, seeds / 50);
-    EXPECT_LE(totals.misled, conditions.clocks_step ? seeds : (seeds + 1) / 2);
+    EXPECT_LE(totals.misled, conditions.clocks_step ? seeds : 0);
   }
 
   std::uint32_t seeds = setting("CONVOY_MODEL_SEEDS", kSeeds);

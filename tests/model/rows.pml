@@ -52,6 +52,7 @@
 #define SAVE_AFTER_AN_ERASURE 9
 #define RANK_A_RESTORED_ROW 10
 #define KEEP_ONLY_THE_LAST_PLAY 11
+#define HIDE_BY_TIME 12
 #ifndef BUG
 #define BUG NO_BUG
 #endif
@@ -67,7 +68,9 @@
 #define EACH(v) for (v : 0 .. VIEWINGS - 1)
 
 /* There is no row without a sequence, and no mark without a time. */
-typedef Row { byte sequence; byte frame; byte time; byte rank; byte generation; bit real; bit restored };
+typedef Row {
+  byte sequence; byte frame; byte time; byte renewed; byte rank; byte generation; bit real; bit restored
+};
 typedef Mark { byte frame; byte time; byte dropped; byte generation; bit real };
 /* `played` has a bit for what each save told. */
 typedef Record { Row row[VIEWINGS]; Mark mark[VIEWINGS]; byte generation; byte played };
@@ -93,13 +96,15 @@ byte left[VIEWINGS]; /* The acknowledged save whose place another viewing has re
 byte told;           /* The acknowledged saves, as bits. */
 byte erased;         /* When. */
 bit restored;
+bit sought_back; /* A replica that lags may then take a viewing to have gone on from its mark. */
 
 hidden byte v; hidden byte w; hidden byte first; hidden byte source; hidden byte after;
 hidden byte count; hidden byte victim; hidden byte leads; hidden byte listed; hidden byte best;
 hidden byte offered[VIEWINGS + 1];
 
 /* Whoever made the mark may have lagged, so it says nothing of a row that is more than it saw. */
-#define COVERS(r, v, by) (ROW(r, v).time < MARK(by, v).time && ROW(r, v).real <= MARK(by, v).real)
+#define RENEWED(r, v) (BUG == HIDE_BY_TIME -> ROW(r, v).time : ROW(r, v).renewed)
+#define COVERS(r, v, by) (RENEWED(r, v) < MARK(by, v).time && ROW(r, v).real <= MARK(by, v).real)
 #define HIDES(r, v) (COVERS(r, v, r) && \
                      (MARK(r, v).frame == ROW(r, v).frame || BUG == HIDE_A_PLACE_THAT_HAS_MOVED))
 #define VISIBLE(r, v) (ROW(r, v).sequence != 0 && !HIDES(r, v))
@@ -109,7 +114,7 @@ hidden byte offered[VIEWINGS + 1];
 
 inline clear_row(r, x) {
   ROW(r, x).sequence = 0; ROW(r, x).frame = 0; ROW(r, x).time = 0; ROW(r, x).rank = 0;
-  ROW(r, x).generation = 0; ROW(r, x).real = 0; ROW(r, x).restored = 0
+  ROW(r, x).generation = 0; ROW(r, x).real = 0; ROW(r, x).restored = 0; ROW(r, x).renewed = 0
 }
 
 inline clear_mark(r, x) {
@@ -162,6 +167,7 @@ inline merge(to, other) {
       :: else
       fi;
       ROW(to, w).time = MAX(ROW(to, w).time, ROW(other, w).time);
+      ROW(to, w).renewed = MAX(ROW(to, w).renewed, ROW(other, w).renewed);
       ROW(to, w).rank = MAX(ROW(to, w).rank, ROW(other, w).rank);
       ROW(to, w).generation = MAX(ROW(to, w).generation, ROW(other, w).generation);
       ROW(to, w).real = ROW(to, w).real | ROW(other, w).real
@@ -233,6 +239,7 @@ inline cap(r, saver) {
 #define ME save[k].viewing
 #define NEW ROW(CHANGE, ME)
 #define PLAYED_AFTER (S.claim -> (BUG == LEAD_BY_ARRIVAL -> S.came + 2 : S.played_until) : 0)
+#define DATE (S.paused -> S.played_until : S.came)
 #define IS_KNOWN(r) (ROW(r, ME).sequence != 0 || MARK(r, ME).time != 0)
 #define IS_BARRED(r) (!IS_KNOWN(r) && S.pressed < record[r].generation && BUG != SAVE_AFTER_AN_ERASURE)
 #define IS_LATE(r) (k < ROW(r, ME).sequence || (ROW(r, ME).sequence == 0 && k <= MARK(r, ME).dropped))
@@ -252,7 +259,8 @@ inline make_row(r, k) {
              (BUG != FORGET_THE_SOURCES_PLAY &&
               (source != NOBODY -> ROW(r, source).real : S.from != 0 && !IS_KNOWN(r)));
   NEW.time = (S.paused -> S.played_until : MAX(S.came, after));
-  NEW.time = MAX(NEW.time, MAX(MARK(r, ME).time, record[r].generation + 1));
+  NEW.renewed = MAX(MIN(PLAYED_AFTER, DATE), MARK(r, ME).time);
+  NEW.time = MAX(NEW.time, MAX(NEW.renewed, record[r].generation + 1));
   if
   :: first == ME -> NEW.rank = MAX(1, MIN(PLAYED_AFTER, NEW.time))
   :: first != ME && (leads || source == first) ->
@@ -264,8 +272,10 @@ inline make_row(r, k) {
   fi;
   if
   :: source != NOBODY && VISIBLE(r, source) ->
-    NEW.time = MAX(NEW.time, ROW(r, source).time + 1);
-    MARK(CHANGE, source).frame = S.from; MARK(CHANGE, source).time = NEW.time;
+    MARK(CHANGE, source).frame = S.from;
+    MARK(CHANGE, source).time = MAX(DATE, MAX(RENEWED(r, source), MARK(r, source).time) + 1);
+    NEW.renewed = MAX(NEW.renewed, MARK(CHANGE, source).time);
+    NEW.time = MAX(NEW.time, MAX(ROW(r, source).time + 1, NEW.renewed));
     MARK(CHANGE, source).generation = ROW(r, source).generation;
     MARK(CHANGE, source).real = ROW(r, source).real
   :: else
@@ -314,7 +324,7 @@ inline judge() {
     /* A real place is never a glance. */
     assert(stored[v] == 0 || !offered[v] || !IS_REAL(stored[v]) || ROW(Q, v).real);
     /* A place that was replaced stays so, until its viewing moves or presses Play. */
-    assert(left[v] == 0 || !offered[v] || LAG);
+    assert(left[v] == 0 || !offered[v]);
     /* A place that was first is overtaken only by a viewing that has played since. */
     assert(first == v || !VISIBLE(Q, v) || led[v] <= save[last[first]].played_until);
     /* No restored place is above a live one. */
@@ -327,19 +337,24 @@ inline judge() {
 
 /*
  * A replica that lags may have missed the leader's later saves, so only its claim then counts.
- * If the cap or an erasure also removes rows, no order is promised.
+ * If the cap or an erasure also removes rows, or with a fourth save, no order is promised.
  */
 inline acknowledge(k) {
   find_first(Q);
   told = told | (1 << k);
   stored[ME] = MAX(stored[ME], k);
   if
-  :: first == ME && (!LAG || (S.claim && ROWS == VIEWINGS && !ERASURE)) -> led[ME] = MAX(led[ME], S.played_until)
+  :: first == ME && (!LAG || (S.claim && SAVES < 4 && ROWS == VIEWINGS && !ERASURE)) -> led[ME] = MAX(led[ME], S.played_until)
   :: else
   fi;
   EACH(v) {
+    /* A replica that lags may also make a mark at an earlier frame, from which another continued. */
+    count = 0;
+    for (w : 1 .. SAVES) {
+      count = count || (save[w].source != 0 && save[save[w].source].viewing == v && save[w].from != ROW(Q, v).frame)
+    }
     if
-    :: !LAG && stored[v] == last[v] && !save[last[v]].claim && ROW(Q, v).sequence != 0 && HIDES(Q, v) ->
+    :: (!LAG || (!GLANCES && !sought_back && count == 0)) && stored[v] == last[v] && !save[last[v]].claim && ROW(Q, v).sequence != 0 && HIDES(Q, v) ->
       left[v] = stored[v]
     :: else
     fi
@@ -387,7 +402,8 @@ inline send() {
       S.claim = (stored[who] == 0); S.frame = save[last[who]].frame; S.paused = 1;
       S.played_until = save[last[who]].played_until
     :: PAUSES || ERASURE -> S.claim = 1; S.pressed = clock + 1; S.frame = k
-    :: PAUSES && previous[who] != 0 && !save[last[who]].paused -> S.frame = save[previous[who]].frame
+    :: PAUSES && previous[who] != 0 && !save[last[who]].paused ->
+      S.frame = save[previous[who]].frame; sought_back = LAG
     fi
   fi;
   clock = clock + TICK;
@@ -428,7 +444,7 @@ end:
       !restored && (erased != 0 || !ERASURE) ->
       restored = 1; save[0].pressed = erased;
       ROW(CHANGE, FOREIGN).sequence = SAVES + 1; ROW(CHANGE, FOREIGN).frame = SAVES + 1;
-      ROW(CHANGE, FOREIGN).time = 200; ROW(CHANGE, FOREIGN).rank = 200;
+      ROW(CHANGE, FOREIGN).time = 200; ROW(CHANGE, FOREIGN).renewed = 200; ROW(CHANGE, FOREIGN).rank = 200;
       ROW(CHANGE, FOREIGN).generation = erased; ROW(CHANGE, FOREIGN).real = 1;
       ROW(CHANGE, FOREIGN).restored = 1;
       apply_change(Q); judge()

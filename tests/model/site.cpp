@@ -12,9 +12,10 @@ std::string describe(const PositionRecord& record) {
   std::string text = fmt::format("generation {}", record.generation);
   for (const Place& row : record.rows) {
     text += fmt::format(
-        "\n    row {}: sequence {}, frame {}, time {}, rank {}, generation {}, play {}+{}",
+        "\n    row {}: sequence {}, frame {}, time {}, rank {}, generation {}, play {}+{}, "
+        "renewed {}, turns {}",
         row.viewing, row.sequence, row.frame, row.time, row.rank, row.generation, row.played,
-        row.inherited);
+        row.inherited, row.renewed(), row.turns);
   }
   for (const PlaceMark& mark : record.marks) {
     text += fmt::format("\n    mark {}: frame {}, time {}, play {}, dropped {}", mark.viewing,
@@ -75,10 +76,8 @@ void Site::submit(Time now, Request request, Callback done) {
   client_.value().submit(now, std::move(request), judged);
 }
 
-// An edge that has just started has only its own, until two replicas have told theirs.
 WallTime Site::clock(Time now, const PositionKey& key) const {
-  if (clock_error != 0s && least_clock(now, key) == 0) ledger_.allow_wrong_clocks();
-  return client_.value().agreed_epoch(now, key, true_time(world_) + clock_error / 1us);
+  return client_.value().known_epoch(now, key, true_time(world_) + clock_error / 1us);
 }
 
 void Site::plant_bug(PlaceUpdate& update) const {

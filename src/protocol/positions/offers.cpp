@@ -1,4 +1,7 @@
+#include <xxhash.h>
+
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <tuple>
 
 #include "protocol/positions/record.h"
@@ -21,10 +24,25 @@ bool is_later(const Place* one, const Place* other) {
          std::tuple(!other->restored, other->time, other->rank, other->viewing);
 }
 
+// Its sum over some places names them.
+std::uint32_t name_of(const Place& place) {
+  const std::uint64_t viewing = boost::endian::native_to_big(place.viewing);
+  return XXH32(&viewing, sizeof viewing, 0);
+}
+
+bool notes_hold(const Offers& real) {
+  std::uint32_t crowd = 0;
+  for (const Place* place : real) crowd += place->is_pushed_out() ? 0 : name_of(*place);
+  return std::ranges::all_of(real, [&](const Place* place) {
+    return !place->is_pushed_out() || place->crowd == crowd + place->frame;
+  });
+}
+
 // `offers` has the first place, and then the others from the latest on. While too many are no
 // glance, the browser with the most loses its oldest, but not one that has come since the first.
+// Those that were pushed out before lose before any other.
 // Glances have no say in that, so the first is the one that would be without them.
-void make_room_for_real_places(Offers& offers) {
+void make_room_for_real_places(Offers& offers, bool trusts_notes) {
   Offers real;
   std::ranges::remove_copy_if(offers, std::back_inserter(real), &Place::is_glance);
   if (real.size() <= kMostPlaces) return;
@@ -37,8 +55,12 @@ void make_room_for_real_places(Offers& offers) {
     if (place->client == kUnknownClient) return 1;
     return std::ranges::count(real, place->client, &Place::client);
   };
+  const bool by_notes = trusts_notes || notes_hold(real);
+  const auto weakness = [&](const Place* place) {
+    return std::pair(by_notes && place != first && place->is_pushed_out(), crowding(place));
+  };
   while (real.size() > kMostPlaces) {
-    const auto loser = std::ranges::max_element(real.rbegin(), real.rend(), {}, crowding);
+    const auto loser = std::ranges::max_element(real.rbegin(), real.rend(), {}, weakness);
     offers.erase(std::ranges::find(offers, *loser));
     real.erase(std::prev(loser.base()));
   }
@@ -53,6 +75,20 @@ void make_room_for_glances(Offers& offers) {
     if (offers.size() > kMostPlaces && offers[index]->is_glance())
       offers.erase(offers.begin() + static_cast<std::ptrdiff_t>(index));
   }
+}
+
+Offers offers_of(const PositionRecord& record, bool trusts_notes) {
+  Offers offers;
+  const Place* first = record.first();
+  if (first == nullptr) return offers;
+  offers.push_back(first);
+  for (const Place& row : record.rows) {
+    if (&row != first && record.is_visible(row)) offers.push_back(&row);
+  }
+  std::sort(offers.begin() + 1, offers.end(), is_later);
+  make_room_for_real_places(offers, trusts_notes);
+  make_room_for_glances(offers);
+  return offers;
 }
 
 }  // namespace
@@ -76,17 +112,29 @@ std::optional<Frame> PositionRecord::place() const {
 }
 
 Places PositionRecord::shown() const {
-  Offers offers{first()};
-  if (offers.front() == nullptr) return {};
-  for (const Place& row : rows) {
-    if (&row != offers.front() && is_visible(row)) offers.push_back(&row);
-  }
-  std::sort(offers.begin() + 1, offers.end(), is_later);
-  make_room_for_real_places(offers);
-  make_room_for_glances(offers);
   Places places;
-  for (const Place* offer : offers) places.push_back(*offer);
+  for (const Place* offer : offers_of(*this, /*trusts_notes=*/false)) places.push_back(*offer);
   return places;
+}
+
+std::optional<PositionRecord> PositionRecord::with_turns(bool trusted) const {
+  const auto is_real = [&](const Place& row) { return !row.is_glance() && is_visible(row); };
+  const bool crowded = rows.size() > kMostPlaces &&
+                       std::ranges::count_if(rows, is_real) > std::ptrdiff_t{kMostPlaces};
+  const Offers offers = crowded ? offers_of(*this, trusted) : Offers();
+  std::uint32_t crowd = 0;
+  for (const Place* offer : offers) crowd += offer->is_glance() ? 0 : name_of(*offer);
+  std::optional<PositionRecord> turned;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const Place& row = rows[index];
+    const bool out = crowded && std::ranges::count(offers, &row) == 0;
+    const bool turns = out != row.is_pushed_out();
+    if ((!turns && (!out || row.crowd == crowd + row.frame)) || !is_real(row)) continue;
+    if (!turned) turned = *this;
+    turned->rows[index].turns += turns ? 1 : 2;
+    turned->rows[index].crowd = out ? crowd + row.frame : 0;
+  }
+  return turned;
 }
 
 bool PositionRecord::watched(const LectureCut& cut) const {

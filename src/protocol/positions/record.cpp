@@ -16,7 +16,11 @@ void absorb(Place& row, const Place& other) {
         std::tie(other.sequence, other.frame, other.migrated, other.client, other.later);
   }
   // A replica that has missed a save makes the next one's row without these.
+  const WallTime renewed = std::max(row.renewed(), other.renewed());
   row.time = std::max(row.time, other.time);
+  row.renew(renewed);
+  std::tie(row.turns, row.crowd) =
+      std::pair(std::max(std::pair(row.turns, row.crowd), std::pair(other.turns, other.crowd)));
   row.rank = std::max(row.rank, other.rank);
   row.generation = std::max(row.generation, other.generation);
   row.played = std::max(row.played, other.played);
@@ -66,6 +70,15 @@ const Place* PositionRecord::row_of(std::uint64_t viewing) const { return find(r
 
 const PlaceMark* PositionRecord::mark_of(std::uint64_t viewing) const {
   return find(marks, viewing);
+}
+
+PlaceMark PositionRecord::mark_for(const Place& row, WallTime time) const {
+  PlaceMark mark{row.viewing, row.frame, time, row.all_played(), row.generation};
+  mark.inherited = row.inherited;
+  if (const PlaceMark* earlier = mark_of(row.viewing))
+    mark.time = std::max(time, earlier->time + 1);
+  for (const PlaceMark& other : marks) mark.serial = std::max(mark.serial, other.serial + 1);
+  return mark;
 }
 
 WallTime PositionRecord::latest() const {

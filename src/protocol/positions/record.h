@@ -32,8 +32,10 @@ inline constexpr Frame kNoPosition = std::numeric_limits<Frame>::max();
 
 // A glance has played fewer frames. Play is counted no further, and unknown play counts as this.
 inline constexpr std::uint16_t kGlanceFrames = 30 * kFramesPerSecond;
+// Inherited from a place that was not found. A replica that lags may presume so of any.
+inline constexpr std::uint16_t kPresumedFrames = kGlanceFrames + 1;
 
-// One viewing's row. Only that viewing's saves change it.
+// One viewing's row. Only that viewing's saves change it, but for `turns` and `crowd`.
 struct Place {
   std::uint64_t viewing = 0;
   std::uint64_t sequence = 0;
@@ -47,10 +49,22 @@ struct Place {
   bool restored = false;        // From another store's backup.
   bool migrated = false;        // From the list that the record's `origin` names.
   std::string later;            // Fields of later releases, which stay with their sequence.
+  WallTime age = 0;             // From `renewed()` to `time`.
+  std::uint32_t turns = 0;      // How often it has been pushed out or has come back.
+  std::uint32_t crowd = 0;      // Names the places that were offered instead.
   bool operator==(const Place&) const = default;
+
+  // When it was last pressed, continued from another place, or went on from its own mark. Unlike
+  // `time`, this is no later on a replica that takes the saves late.
+  WallTime renewed() const { return time - std::min(age, time); }
+  void renew(WallTime at) { age = time - std::min(at, time); }
+  bool is_pushed_out() const { return turns % 2 == 1; }
 
   // Its own and what it inherited.
   std::uint16_t all_played() const { return std::min<int>(played + inherited, kGlanceFrames); }
+  std::uint16_t known_played() const {
+    return inherited == kPresumedFrames ? played : all_played();
+  }
   bool is_glance() const { return all_played() < kGlanceFrames; }
 };
 
@@ -58,7 +72,7 @@ struct Place {
 struct PlaceMark {
   std::uint64_t viewing = 0;
   Frame frame = 0;
-  WallTime time = 0;                     // The row was earlier,
+  WallTime time = 0;                     // The row was renewed earlier,
   std::uint16_t played = kGlanceFrames;  // and had played no more than this in all.
   WallTime generation = 0;               // The row's.
   std::uint64_t dropped = 0;             // Its sequence, if the cap took it.
@@ -67,11 +81,13 @@ struct PlaceMark {
   bool operator==(const PlaceMark&) const = default;
 
   // Whoever made the mark may have lagged, so it says nothing of a row that is more than it saw.
-  // The row that continued is no earlier than its mark, so no two rows can hide each other.
-  bool covers(const Place& row) const { return row.time < time && row.all_played() <= played; }
-  bool hides(const Place& row) const { return row.frame == frame && covers(row); }
+  // The row that continued is renewed with its mark, so no two rows can hide each other.
+  bool hides(const Place& row) const {
+    return row.frame == frame && row.renewed() < time && row.known_played() <= played;
+  }
   bool drops(const Place& row) const {
-    return dropped != 0 && row.sequence <= dropped && covers(row);
+    return dropped != 0 && row.sequence <= dropped && row.renewed() < time &&
+           row.all_played() <= played;
   }
 };
 
@@ -124,6 +140,8 @@ struct PositionRecord {
   // Null if the viewing has none.
   const Place* row_of(std::uint64_t viewing) const;
   const PlaceMark* mark_of(std::uint64_t viewing) const;
+  // A mark for that row at its frame, which outlasts those that the record has.
+  PlaceMark mark_for(const Place& row, WallTime time) const;
   // No time or generation in it is later.
   WallTime latest() const;
   // Whether it says nothing of the student, but perhaps that they were erased.
@@ -137,6 +155,10 @@ struct PositionRecord {
   std::optional<Frame> place() const;
   // The places to offer. Behind the first, the latest leads, and restored ones come last.
   Places shown() const;
+  // The record with the places that it does not offer noted as pushed out, and no others. Nothing
+  // if it has that already. Notes count only beside the crowd that they name, as a lagging replica
+  // may have seen other places, unless they are `trusted`: only one save has come since they held.
+  std::optional<PositionRecord> with_turns(bool trusted) const;
   bool watched(const LectureCut& cut) const;
 };
 

@@ -41,11 +41,8 @@ PlayedRuns runs_of(const PlaceUpdate& update, const Place* own) {
   return {{own->frame, saved.frame}};
 }
 
-PlaceMark mark_for(const Place& row, WallTime time, const PositionRecord& held) {
-  PlaceMark mark{row.viewing, row.frame, time, row.all_played(), row.generation};
-  mark.inherited = row.inherited;
-  for (const PlaceMark& other : held.marks) mark.serial = std::max(mark.serial, other.serial + 1);
-  return mark;
+std::uint16_t inheritance_from(const Place& source) {
+  return source.known_played() < source.all_played() ? kPresumedFrames : source.all_played();
 }
 
 // Gives the row its rank and time. `after` is later than all that the record holds.
@@ -94,21 +91,29 @@ PositionRecord row_and_mark(const PositionRecord& held, const PlaceUpdate& updat
   const bool is_new = own == nullptr && mark == nullptr;
   const Place* source = !listed || update.claim ? source_of(held, update) : nullptr;
   // A place that has moved on since is not found, and what it had played is unknown.
-  row.inherited = source != nullptr       ? source->all_played()
-                  : is_new && update.from ? kGlanceFrames
+  row.inherited = source != nullptr       ? inheritance_from(*source)
+                  : is_new && update.from ? kPresumedFrames
                                           : 0;
+  WallTime renewed = std::min(update.played_after, row.time);
   if (mark != nullptr) {
     row.inherited = std::max(row.inherited, mark->inherited);
     row.played = std::max<int>(row.played, mark->played - mark->inherited);
-    row.time = std::max(row.time, mark->time);
+    renewed = std::max(renewed, mark->time);
   }
+  // It is judged afresh, unless this is a retry.
+  if (own != nullptr && own->is_pushed_out() &&
+      (overtakes || own->frame != row.frame || update.from == row.frame))
+    row.turns = own->turns + 1;
+  row.time = std::max(row.time, renewed);
   WallTime after = 0;
   for (const Place& other : held.rows) after = std::max(after, other.time + 1);
   rank_and_date(row, held, update, overtakes || first->restored || source == first, after);
   if (source != nullptr && held.is_visible(*source)) {
-    row.time = std::max(row.time, source->time + 1);
-    change.marks = {mark_for(*source, row.time, held)};
+    change.marks = {held.mark_for(*source, std::max(update.place.time, source->renewed() + 1))};
+    renewed = std::max(renewed, change.marks[0].time);
+    row.time = std::max({row.time, source->time + 1, renewed});
   }
+  row.renew(renewed);
   row.generation = std::clamp(row.generation, held.generation, row.time);
   if (mark != nullptr) row.generation = std::max(row.generation, mark->generation);
   change.rows.push_back(std::move(row));
@@ -131,9 +136,7 @@ PositionRecord cap(const PositionRecord& record, const Place& saved) {
   spare.resize(std::min(record.rows.size() - kMostRows, kMostMarks / 2));
   PositionRecord change;
   for (const Place* row : spare) {
-    const PlaceMark* earlier = record.mark_of(row->viewing);
-    const WallTime time = std::max(row->time, earlier == nullptr ? 0 : earlier->time) + 1;
-    change.marks.push_back(mark_for(*row, time, record));
+    change.marks.push_back(record.mark_for(*row, row->time + 1));
     change.marks.back().dropped = std::max<std::uint64_t>(row->sequence, 1);
   }
   return change;
@@ -162,6 +165,7 @@ std::optional<PositionRecord> with_save(const PositionRecord& held, const PlaceU
                      joined(runs_of(update, own))};
   PositionRecord record = merged(held, change);
   record.progress.watched = record.watched(update.cut) || record.progress.watched;
+  if (auto turned = record.with_turns(/*trusted=*/true)) record = *std::move(turned);
   if (record.rows.size() > kMostRows) record = merged(record, cap(record, saved));
   return record;
 }
@@ -170,7 +174,10 @@ std::optional<PositionRecord> with_save(const PositionRecord& held, const PlaceU
 
 std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
                                        const PlaceUpdate& update) {
-  return held ? with_save(*held, update) : with_save({}, update);
+  if (!held) return with_save({}, update);
+  // A merge may have changed what is offered.
+  const std::optional<PositionRecord> turned = held->with_turns(/*trusted=*/false);
+  return with_save(turned ? *turned : *held, update);
 }
 
 }  // namespace convoy

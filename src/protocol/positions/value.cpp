@@ -22,6 +22,8 @@ constexpr unsigned char kIsWatched = 16;
 // A row's.
 constexpr unsigned char kRestored = 1;
 constexpr unsigned char kMigrated = 2;
+constexpr unsigned char kHasAge = 4;
+constexpr unsigned char kHasTurns = 8;
 // An update's.
 constexpr unsigned char kClaim = 1;
 constexpr unsigned char kPaused = 2;
@@ -73,6 +75,8 @@ struct Reader {
 void row_fields(auto& io, auto& row, auto& flags, auto& later_bytes) {
   io(row.viewing, row.sequence, row.frame, row.time, row.client, row.rank, row.generation,
      row.played, row.inherited, flags, later_bytes);
+  if ((flags & kHasAge) != 0) io(row.age);
+  if ((flags & kHasTurns) != 0) io(row.turns, row.crowd);
 }
 
 void mark_fields(auto& io, auto& mark) {
@@ -97,7 +101,8 @@ unsigned char flags_of(const PositionRecord& record) {
 }
 
 unsigned char flags_of(const Place& row) {
-  return flag_if(row.restored, kRestored) | flag_if(row.migrated, kMigrated);
+  return flag_if(row.restored, kRestored) | flag_if(row.migrated, kMigrated) |
+         flag_if(row.age != 0, kHasAge) | flag_if(row.turns != 0 || row.crowd != 0, kHasTurns);
 }
 
 unsigned char flags_of(const PlaceUpdate& update) {
@@ -139,7 +144,7 @@ void write(Writer& out, const PlayedRuns& runs) {
 
 [[gnu::flatten]] void write_in_order(Writer& out, const PositionRecord& record) {
   const unsigned char flags = flags_of(record);
-  out.value.reserve(64 * (1 + record.rows.size()) + 44 * record.marks.size() - 24);
+  out.value.reserve(40 + 68 * record.rows.size() + 44 * record.marks.size());
   out(kRecord, flags, record.day, static_cast<std::uint16_t>(record.rows.size()),
       static_cast<std::uint8_t>(record.marks.size()));
   optional_fields(out, record, flags);
@@ -172,7 +177,7 @@ std::string_view read_known(Reader& in, Place& row) {
   row_fields(in, row, flags, later_bytes);
   row.restored = (flags & kRestored) != 0;
   row.migrated = (flags & kMigrated) != 0;
-  in.require(flags == flags_of(row) && later_bytes <= in.rest.size());
+  in.require(flags == flags_of(row) && row.age <= row.time && later_bytes <= in.rest.size());
   if (!in.valid) return {};
   const std::string_view later(in.rest.data(), later_bytes);
   in.rest.remove_prefix(later_bytes);

@@ -93,12 +93,7 @@ void make_room(PositionRecord& both, const PositionRecord& held, const Places& b
       both.rows.erase(std::ranges::find(both.rows, loser->viewing, &Place::viewing));
       continue;
     }
-    PlaceMark mark{.viewing = loser->viewing,
-                   .frame = loser->frame,
-                   .time = both.latest() + 1,
-                   .generation = loser->generation};
-    for (const PlaceMark& other : both.marks) mark.serial = std::max(mark.serial, other.serial + 1);
-    both = merged(both, {.marks = {mark}});
+    both = merged(both, {.marks = {both.mark_for(*loser, both.latest() + 1)}});
   }
 }
 

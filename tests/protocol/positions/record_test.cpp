@@ -27,6 +27,9 @@ PositionRecord any_record(Random& random, bool removes = false) {
   for (int count = small(); count > 0; --count) {
     record.rows.push_back({small(), small(), flag() ? kNoPosition : small(), small(), small(),
                            small(), small(), small(), small(), flag(), flag(), flag() ? "x" : ""});
+    record.rows.back().renew(small());
+    record.rows.back().turns = small();
+    record.rows.back().crowd = small();
   }
   for (int count = small(); count > 0; --count)
     record.marks.push_back(
@@ -303,6 +306,122 @@ TEST_F(Rows, TwoThatContinueFromOneFrameDoNotHideEachOther) {
   const PlaceUpdate other = press(3, 500, 0, 500);
   record = convoy::merged(record, accepted(accepted(before, other), one).value());
   EXPECT_THAT(places(false), ::testing::Contains(500));
+}
+
+// It takes each edge's waiting saves in turn. The chain is of real places, and then of glances.
+TEST_F(Rows, AReplicaThatTakesSavesInAnyOrderBringsNoReplacedPlaceBack) {
+  for (const std::uint16_t played : {kGlanceFrames, std::uint16_t{50}}) {
+    record = {};
+    std::vector<PlaceUpdate> saves{press(1, 100, played), update(1, 125, played)};
+    apply(saves.back());
+    saves.push_back(press(2, 150, played, 125));
+    saves.push_back(press(3, 175, played, 150));
+    saves.push_back(press(4, 200, played, 175));
+    // A retry of the first viewing's pause, which was held up on its way to the edge.
+    saves.push_back(update(1, 125, played));
+    saves.back().paused = true;
+    apply(saves.back());
+    const PositionRecord quorum = record;
+    std::vector<std::size_t> order{0, 1, 2, 3, 4, 5};
+    do {
+      PositionRecord woken;
+      for (const std::size_t index : order) {
+        woken = accepted(woken, saves[index]).value_or(woken);
+        record = convoy::merged(quorum, woken);
+        ASSERT_THAT(places(), ElementsAre(200)) << ::testing::PrintToString(order) << played;
+      }
+    } while (std::ranges::next_permutation(order).found);
+  }
+}
+
+TEST_F(Rows, AReplicaThatTakesASaveLateBringsNoDroppedRowBack) {
+  const PlaceUpdate late = press(1, 100);
+  apply(update(1, 125));
+  press(2, 150, 25, 125);
+  PositionRecord woken = accepted({}, press(3, 900)).value();
+  glance_often();
+  ASSERT_EQ(record.row_of(1), nullptr);
+  woken = accepted(accepted(woken, press(3, 925)), late).value();
+  record = convoy::merged(record, woken);
+  EXPECT_THAT(places(false), ElementsAre(925, 150));
+}
+
+// Five viewings in the browsers 1, 2, 1, 4 and 5.
+class FivePlaces : public Rows {
+ protected:
+  void press_in(std::uint32_t browser, std::uint64_t viewing, Frame frame,
+                std::optional<Frame> from = {}) {
+    PlaceUpdate claim = update(viewing, frame);
+    claim.place.client = browser;
+    claim.claim = true;
+    claim.played_after = clock;
+    claim.from = from;
+    apply(claim);
+  }
+  void SetUp() override {
+    for (const Frame viewing : {1, 2, 3, 4, 5})
+      press_in(viewing == 3 ? 1 : viewing, viewing, 100 * viewing);
+    ASSERT_THAT(places(), ElementsAre(500, 400, 300, 200));
+  }
+};
+
+TEST_F(FivePlaces, OneThatWasPushedOutDoesNotReturnInsteadOfAnother) {
+  press_in(4, 6, 325, 300);
+  EXPECT_THAT(places(), ElementsAre(325, 500, 400, 200));
+  PlaceUpdate retry = update(1, 100);
+  retry.paused = true;
+  apply(retry);
+  EXPECT_THAT(places(), ElementsAre(325, 500, 400, 200));
+}
+
+TEST_F(FivePlaces, ItReturnsWhenItsViewingPlaysOnOrThereIsRoom) {
+  const PositionRecord before = record;
+  apply(update(1, 125));
+  EXPECT_THAT(places(), ElementsAre(500, 125, 400, 200));
+  record = before;
+  press_in(7, 7, 325, 300);
+  press_in(5, 5, 425, 400);
+  EXPECT_THAT(places(), ElementsAre(425, 325, 200, 100));
+  press_in(5, 6, 600);
+  EXPECT_THAT(places(), ElementsAre(600, 325, 200, 100)) << "it is a place like any other again";
+}
+
+// It offers a place that was replaced, and lacks a browser's second.
+TEST_F(Rows, ALaggingReplicaDoesNotChooseWhichOfOtherPlacesIsPushedOut) {
+  for (const Frame viewing : {1, 2, 3}) press(viewing, 100 * viewing);
+  PlaceUpdate reload = update(4, 400);
+  reload.from = 300;
+  apply(reload);
+  PositionRecord lagging = record;
+  reload = update(5, 500);
+  reload.place.client = 2;
+  apply(reload);
+  lagging.marks.clear();
+  lagging = accepted(lagging, update(6, 600)).value();
+  ASSERT_EQ(std::ranges::count(lagging.shown(), Frame{100}, &Place::frame), 0);
+  record = convoy::merged(record, lagging);
+  EXPECT_THAT(places(), ElementsAre(400, 600, 500, 100));
+}
+
+TEST_F(Rows, ALaggingReplicaDoesNotPushOutAPlaceThatHasMoved) {
+  for (const Frame viewing : {1, 2, 3, 4}) press(viewing, 100 * viewing);
+  const PositionRecord lagging = record;
+  apply(update(1, 125));
+  record = convoy::merged(record, accepted(lagging, update(5, 500)).value());
+  EXPECT_THAT(places(), ElementsAre(400, 500, 125, 300));
+}
+
+TEST_F(FivePlaces, AReplicaThatPushedOutAnotherCostsNoPlace) {
+  PositionRecord lagging = record;
+  lagging.rows.erase(lagging.rows.begin());
+  lagging.rows.push_back({.viewing = 9, .frame = 900, .time = clock, .client = 9});
+  lagging = accepted(lagging, update(5, 525)).value();
+  ASSERT_EQ(std::ranges::count(lagging.shown(), Frame{200}, &Place::frame), 0);
+  lagging.rows.pop_back();
+  record = convoy::merged(record, lagging);
+  EXPECT_THAT(places(), ElementsAre(525, 400, 300, 200));
+  press_in(5, 6, 600);
+  EXPECT_THAT(places(), ElementsAre(600, 400, 300, 200));
 }
 
 TEST_F(Rows, AReplicaThatMissedAnErasureLetsNoErasedViewingBackIn) {
