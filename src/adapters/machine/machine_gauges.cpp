@@ -10,6 +10,7 @@
 
 #include "adapters/machine/core_times.h"
 #include "base/core/cores.h"
+#include "base/core/machine_use.h"
 
 namespace convoy::machine {
 namespace {
@@ -17,8 +18,6 @@ namespace {
 constexpr double kBytesPerMbit = 1e6 / 8;
 // What an interface counts for each byte of a bulk transfer.
 constexpr double kBytesWithHeaders = 1.05;
-// The scheduler gives a thread this much of a core that one other wants too.
-constexpr double kFairShare = 0.5;
 constexpr double kSaturated = 0.9;
 // With more, the one thread that decides is the busiest.
 constexpr int kMostUsefulCores = 3;

@@ -227,6 +227,15 @@ Report encode(const LoadReport& report) {
   message.set_slow_disk(report.load.slow_disk);
   message.set_from_memory(report.load.from_memory);
   message.set_held_up(report.load.held_up);
+  if (report.load.use.machine != 0) {
+    control::MachineUse& use = *message.mutable_use();
+    use.set_machine(report.load.use.machine);
+    use.set_cores(static_cast<float>(report.load.use.cores));
+    use.set_ran(static_cast<float>(report.load.use.ran));
+    use.set_idle(static_cast<float>(report.load.use.idle));
+    use.set_steering(static_cast<float>(report.load.steering));
+    use.set_newcomers(report.load.newcomers);
+  }
   message.set_streams(report.streams);
   message.set_receiving(report.receiving);
   message.set_arriving_streams(report.arrivals.streams);
@@ -268,6 +277,13 @@ std::optional<LoadReport> decode(const Report& message) {
   report.load.slow_disk = message.slow_disk();
   report.load.from_memory = message.from_memory();
   report.load.held_up = message.held_up();
+  const control::MachineUse& use = message.use();
+  for (const float figure : {use.cores(), use.ran(), use.idle(), use.steering()}) {
+    if (!std::isfinite(figure) || figure < 0) return std::nullopt;
+  }
+  report.load.use = {use.machine(), use.cores(), use.ran(), use.idle()};
+  report.load.steering = std::min(use.steering(), 1.0F);
+  report.load.newcomers = use.newcomers();
   Resources& resources = report.load.resources;
   for (int index = 0; index < std::min<int>(message.resources_size(), resources.size()); ++index) {
     const control::Resource& resource = message.resources(index);

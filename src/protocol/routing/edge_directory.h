@@ -6,6 +6,7 @@
 
 #include "base/core/time.h"
 #include "base/core/types.h"
+#include "protocol/routing/allowance.h"
 #include "protocol/routing/pass_claim.h"
 #include "protocol/routing/reserve.h"
 #include "protocol/routing/route_key.h"
@@ -120,6 +121,7 @@ class EdgeDirectory {
   // The reserve covers this many times the largest node of a role.
   virtual double reserve_nodes() const { return 1; }
   virtual ZoneLevel zone_level() const { return {}; }
+  virtual Allowance allowance(Time /*now*/) const { return {}; }
   // Time since 1970 as the director counts it.
   virtual Duration cluster_clock(Time now) const { return now.time_since_epoch(); }
   // Until a director has been heard, this machine's wall clock stands in for that.

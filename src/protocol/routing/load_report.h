@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/core/machine_use.h"
 #include "protocol/routing/edge_directory.h"
 
 namespace convoy {
@@ -104,6 +105,9 @@ struct NodeLoad {
   bool slow_disk = false;
   // An edge's viewers whose frames were later than the rate's margin, in its last window.
   std::uint32_t held_up = 0;
+  MachineUse use;
+  double steering = 0;          // The share of an edge's work that is for small messages.
+  std::uint64_t newcomers = 0;  // As Allowance counts them.
 
   // Up to 0.4.0, a node states only what is used.
   double booked_share() const { return booked > 0 || room == 0 ? booked : 1.0 * used / room; }

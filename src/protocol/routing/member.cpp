@@ -435,7 +435,8 @@ void Member::send(control::ToDirector& message) {
 }
 
 control::Report Member::make_report(Time now) {
-  const NodeLoad load = source_.load ? source_.load(now) : NodeLoad{};
+  NodeLoad load = source_.load ? source_.load(now) : NodeLoad{};
+  if (config_.machine) load.use = config_.machine(now);
   reported_share_ = load.booked_share();
   const auto streams = source_.streams ? source_.streams(now) : std::vector<StreamSample>{};
   control::Report report = control::encode(summarise_load(cluster_clock(now), load, streams));
@@ -524,6 +525,10 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   newcomer_level_ = 1 - standing.reserve_share();
   set_zone_level(
       {1 - standing.zone_reserve_share(), now - promise::kRecovery - control::kBeatInterval});
+  if (standing.has_allowance()) {
+    allowance_ = {standing.allowance().newcomers(), standing.allowance().tight(),
+                  now + Allowance::kLasts};
+  }
   if (!std::exchange(joined_, true)) {
     spdlog::info("{} joined director {}", config_.self.name, director_);
   }

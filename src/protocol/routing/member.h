@@ -35,6 +35,7 @@ struct MemberConfig {
   double reserve_nodes = 1;
   MemberMemory memory;                                // Of the process before this one.
   std::function<void(const MemberMemory&)> remember;  // If set, it is told each change.
+  std::function<MachineUse(Time)> machine;            // If set, it is read for each report.
 };
 
 // Read for reports and beats. Any may be empty.
@@ -124,6 +125,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   double newcomer_level() const override { return newcomer_level_; }
   double reserve_nodes() const override { return config_.reserve_nodes; }
   ZoneLevel zone_level() const override { return zone_level_; }
+  Allowance allowance(Time now) const override { return allowance_.at(now); }
   Duration cluster_clock(Time now) const override { return now.time_since_epoch() + clock_offset_; }
   bool knows_clock() const override { return !director_.empty(); }
 
@@ -192,6 +194,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   ZoneLevel granted_level_;
   ZoneLevel zone_level_;  // That, less any forfeit.
   Time forfeit_ends_ = kNever;
+  Allowance allowance_;
   double reported_share_ = 0;  // Of its room.
   std::uint32_t crowded_from_ = 0;
   std::uint32_t surplus_ = 0;

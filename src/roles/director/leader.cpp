@@ -172,6 +172,10 @@ void Leader::answer(Time now, LinkId link, Peer& peer) {
     if (peer.role == NodeRole::kEdge) {
       standing.set_crowded_from(entry.crowded_from);
       standing.set_surplus(entry.surplus);
+      if (entry.allowance) {
+        standing.mutable_allowance()->set_newcomers(entry.allowance->newcomers);
+        standing.mutable_allowance()->set_tight(entry.allowance->tight);
+      }
       standing.set_reserve_share(1 - roster_.newcomer_level());
       for (const auto& [lecture, asked] : monitor_.watched())
         standing.add_watched_lectures(lecture);
@@ -295,6 +299,7 @@ void Leader::tick(Time now) {
     if (mute) network_.close(entry.first);
     return mute;
   });
+  roster_.review_machines(now, budgets_, reserve_nodes_);
   publish(placement_.decide(clock(now), router_, edge_reports_, roster_.short_of_slots()));
   monitor_.record_moment(clock(now), take_census(now), health_.unheard_edges(now).size());
 }

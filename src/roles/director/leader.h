@@ -5,6 +5,7 @@
 #include "protocol/routing/router.h"
 #include "roles/director/edition_relay.h"
 #include "roles/director/health.h"
+#include "roles/director/machine_budgets.h"
 #include "roles/director/monitor.h"
 #include "roles/director/placement.h"
 #include "roles/director/roster.h"
@@ -79,6 +80,7 @@ class Leader : public LinkHandler {
   Duration clock_offset_;
   double reserve_nodes_;
   Roster roster_;
+  MachineBudgets budgets_;
   Strandings strandings_;
   Placement placement_;
   Monitor monitor_;

@@ -9,6 +9,7 @@
 #include "base/core/promises.h"
 #include "protocol/routing/control_link.h"
 #include "protocol/routing/reserve.h"
+#include "roles/director/machine_budgets.h"
 #include "roles/director/share.h"
 #include "roles/director/triage.h"
 #include "roles/director/zone_levels.h"
@@ -34,6 +35,7 @@ constexpr double kLevelRisesPerSecond = 0.01;
 
 constexpr double kFullFrom = 0.97;  // Shares of an edge's limit. The gap keeps the map steady.
 constexpr double kFullUntil = 0.92;
+constexpr double kLeastAllowance = 0.01;  // Of its viewers, for a full edge to lose the mark.
 
 // An edge on probation counts for one in so many of its capacity, in hashing and in placement.
 constexpr std::uint32_t kProbationOneIn = 10;
@@ -74,6 +76,11 @@ bool is_zone_lost(const std::map<NodeName, Roster::Entry>& entries, const NodeIn
 double zone_limit(const Roster::Entry& edge) {
   return edge.zone_level < 1 ? edge.used + 2 * (edge.zone_level - edge.booked) * edge.room
                              : HUGE_VAL;
+}
+
+bool has_spent_allowance(const Roster::Entry& edge) {
+  const auto gap = static_cast<std::uint64_t>(edge.info.full ? edge.used * kLeastAllowance : 0);
+  return edge.allowance && edge.allowance->newcomers <= edge.newcomers + gap;
 }
 
 void update_draining(Time now, Roster::Entry& entry) {
@@ -178,6 +185,10 @@ LinkId Roster::join(Time now, const NodeInfo& node, LinkId link, std::optional<b
   if (std::exchange(entry.process, process) != process) {
     entry.impairment = Impairment::kNone;
     entry.unfit_since = kNever;
+    // A new process counts from 0, and gets what the last had left.
+    if (entry.allowance)
+      entry.allowance->newcomers -= std::min(entry.newcomers, entry.allowance->newcomers);
+    entry.newcomers = 0;
   }
   if (drain_ordered) {
     learn_order(entry, *drain_ordered, order_version);
@@ -210,6 +221,14 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   entry.tightest = load.tightest;
   entry.resources = load.resources;
   entry.shards_reached = load.shards_reached;
+  // Those whom it took before this director heard it are in no estimate.
+  if (entry.use.machine != 0 && load.newcomers > entry.newcomers)
+    entry.uncounted_newcomers += load.newcomers - entry.newcomers;
+  if (load.use.machine != 0) {
+    entry.use = load.use;
+    entry.steering = load.steering;
+    entry.newcomers = load.newcomers;
+  }
   entry.last_report = now;
   if (load.used > 0 || entry.info.role == NodeRole::kStore) entry.ailment.note_load(now);
   if (load.strained) entry.ailment.note_strain(now);
@@ -312,9 +331,14 @@ void Roster::review_room(Time now, double reserve_nodes) {
     const double limit = std::min(newcomer_level_ * entry.room, zone_limit(entry));
     node.spent = entry.room > 0 && reaches(node.spent, entry.room);
     node.full = (entry.room > 0 && reaches(node.full, limit)) ||
-                (node.capacity > 0 && reaches(node.full, node.capacity));
+                (node.capacity > 0 && reaches(node.full, node.capacity)) ||
+                has_spent_allowance(entry);
     if (entry.passed_over) node.full = node.spent = true;
   }
+}
+
+void Roster::review_machines(Time now, MachineBudgets& budgets, double reserve_nodes) {
+  budgets.review(now, entries_, reserve_nodes);
 }
 
 void Roster::review_slots(double reserve_nodes) {

@@ -6,12 +6,15 @@
 #include <string>
 
 #include "base/core/network.h"
+#include "protocol/routing/allowance.h"
 #include "protocol/routing/cluster_map.h"
 #include "protocol/routing/condition.h"
 #include "protocol/routing/load_report.h"
 #include "roles/director/ailment.h"
 
 namespace convoy {
+
+class MachineBudgets;
 
 // Which nodes exist, which of them are alive, and which are to be emptied.
 class Roster {
@@ -65,6 +68,12 @@ class Roster {
     // For an edge: share::kMost in viewers, or 0 if unknown, and those whom it should hand over.
     std::uint32_t crowded_from = 0;
     std::uint32_t surplus = 0;
+    // These three are as NodeLoad has them. The rest are MachineBudgets'.
+    MachineUse use;
+    double steering = 0;
+    std::uint64_t newcomers = 0;
+    std::uint64_t uncounted_newcomers = 0;
+    std::optional<Allowance> allowance;
 
     bool drained() const;
     // Only then does its room count: as the reserve, as a share, or as free slots.
@@ -119,6 +128,7 @@ class Roster {
   // Passes over the nodes that cannot serve, shares the reserve out among the other edges, and
   // marks those that are full.
   void review_room(Time now, double reserve_nodes);
+  void review_machines(Time now, MachineBudgets& budgets, double reserve_nodes);
   // Slots are short if one second of a herd could not have a stream for each frame on every edge.
   void review_slots(double reserve_nodes);
   bool short_of_slots() const { return short_of_slots_; }

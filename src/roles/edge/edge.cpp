@@ -45,7 +45,9 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
           .booked = now.booked,
           .last_stall = now.last_stall,
           .strained = now.strained,
-          .held_up = static_cast<std::uint32_t>(now.held_up)};
+          .held_up = static_cast<std::uint32_t>(now.held_up),
+          .steering = now.steering,
+          .newcomers = now.newcomers};
 }
 
 std::size_t Edge::viewers() const { return connections_->places_taken(); }

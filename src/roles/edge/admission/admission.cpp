@@ -91,7 +91,7 @@ Room::Load Admission::load_of(const Work& work, Demand demand) const {
 
 // Half, so that newcomers and victims find room before the next answer takes effect.
 double Admission::spare_bytes_per_second() const {
-  if (room_.guard() != Shortage::kNone || room_.congested(looked_) || carried_.late) return 0;
+  if (room_.guard() != Shortage::kNone || room_.congested(looked_) || carried_.late || allowance_.tight) return 0;
   const Room::Load taken = load_of(booked(), Demand::kNew);
   const Room::Load each = room_.load(kDownloadedByte, Demand::kNew);
   const double link = 1 - taken.link;
@@ -169,6 +169,7 @@ Shortage Admission::book(Viewer& viewer) {
   if (owed && place.held_ && !grows(viewer)) return Shortage::kNone;
   if (!place.held_) {
     if (!owed && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
+    if (!owed && newcomers_ >= allowance_.newcomers) return Shortage::kProcessor;
     // A victim has nowhere better to be, whereas one who moves is playing.
     if (!victim && room_.guard() != Shortage::kNone) return room_.guard();
     // A jammed link takes a victim only in place of another, as when its own viewers dial anew.
@@ -190,6 +191,7 @@ Shortage Admission::book(Viewer& viewer) {
   if (load.share() > level) return tightest;
   if (place.held_) return Shortage::kNone;
   hold_place(viewer, request);
+  if (!owed) ++newcomers_;
   if (owed && request.intent == Intent::kRecovery) ++victims_;
   if (victim) zone_reserve_.add_victim(looked_, load.share() / static_cast<double>(places_taken_));
   return Shortage::kNone;
@@ -223,6 +225,7 @@ bool Admission::look(Time now) {
   if (reviewed_ == kNever) reviewed_ = now;
   looked_ = now;
   zone_reserve_.follow(directory_.zone_level());
+  allowance_ = directory_.allowance(now);
   table_.debt().pay_until(now);
   shares_.pay_until(now, bytes_to_lend());
   if (now - reviewed_ >= Room::kReadEvery) review_streams(now);
@@ -282,6 +285,7 @@ void Admission::review_streams(Time now) {
   spacer_.review(now);
   for (const StreamId id : classes) review_class(now, *table_.find(id));
   carried_.flowing = sending + receiving + steering;
+  steering_ = steering.processor > 0 ? steering.processor / carried_.flowing.processor : 0;
   if (!table_.streams().empty()) each_stream_ = receiving * (1.0 / table_.streams().size());
 
   const Work work = booked();
@@ -296,7 +300,7 @@ void Admission::review_streams(Time now) {
   // Viewers are booked in full batches, so small messages get only the room that nobody has booked
   // and handshakes do not need, and the bytes that longer ones spare.
   const Room::Load load = load_of(work + steering + spared * -1, Demand::kNew);
-  const bool fits = load.link < 1 && load.processor + room_.greeting_load() < 1;
+  const bool fits = load.link < 1 && load.processor + room_.greeting_load() < 1 && !allowance_.tight;
   steering_share_ += fits ? 1.0 / kReviewsToResumeSteering : -1.0 / kReviewsToStopSteering;
   steering_share_ = std::clamp(steering_share_, 0.0, 1.0);
 }
@@ -332,6 +336,8 @@ void Admission::describe(EdgeStats& stats) const {
   stats.booked = load.share();
   stats.newcomer_level = directory_.newcomer_level();
   stats.steering_share = steering_share_;
+  stats.steering = steering_;
+  stats.newcomers = newcomers_;
   const bool by_ceiling = ceiling_ > 0 && (room == 0 || ceiling_ < room * stats.newcomer_level);
   stats.tightest = by_ceiling ? Shortage::kCeiling
                    : room > 0 ? of_each.tightest()

@@ -65,6 +65,8 @@ class Admission {
   BurstShares shares_;
   KeyFrameSpacer spacer_{table_};
   ZoneReserve zone_reserve_;
+  Allowance allowance_;
+  std::uint64_t newcomers_ = 0;  // Since the start.
   std::size_t places_taken_ = 0;
   std::size_t places_in_jam_ = SIZE_MAX;  // The fewest since the link jammed.
   Work places_;                           // Of all who hold one.
@@ -74,6 +76,7 @@ class Admission {
   Time pressed_until_ = Time::min();
   Time looked_;
   double steering_share_ = 1;
+  double steering_ = 0;  // Of the processor time that flows.
   // Their ratios are what a viewer has lately cost.
   SlowSum viewers_, processor_, bytes_;
   Time reviewed_ = kNever;

@@ -1,0 +1,53 @@
+#include "adapters/machine/machine_meter.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+#include <ctime>
+#include <fstream>
+#include <string>
+#include <utility>
+
+#include "adapters/machine/machine_gauges.h"
+
+namespace convoy::machine {
+namespace {
+
+// Linux counts idle time in hundredths of a second.
+constexpr Duration kShortestReading = 250ms;
+
+}  // namespace
+
+MachineMeter::MachineMeter(Time now, std::string_view host, bool reads_idle)
+    : reads_idle_(reads_idle), last_(count(now)) {
+  std::string boot;
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot)) return;
+  boost::hash_combine(machine_, boot);
+  boost::hash_combine(machine_, host);
+}
+
+MachineMeter::Counts MachineMeter::count(Time now) const {
+  return {now, static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+          reads_idle_ ? idle_seconds_of_usable_cores() : 0.0};
+}
+
+MachineUse MachineMeter::read(Time now) {
+  if (now - last_.time < kShortestReading) return use_;
+  const Counts before = std::exchange(last_, count(now));
+  cpu_set_t usable;
+  if (machine_ == 0 || !before.idle || !last_.idle ||
+      sched_getaffinity(0, sizeof usable, &usable) != 0)
+    return use_ = {};
+  std::size_t machine = machine_;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &usable)) boost::hash_combine(machine, core);
+  }
+  const double seconds = to_seconds(now - before.time);
+  return use_ = {.machine = machine,
+                 .cores = static_cast<double>(CPU_COUNT(&usable)),
+                 .ran = (last_.ran - before.ran) / seconds,
+                 .idle = std::max(*last_.idle - *before.idle, 0.0) / seconds};
+}
+
+}  // namespace convoy::machine
