@@ -1,4 +1,4 @@
-// A node that stalls or crashes again and again is named and left, and a healthy one never is.
+// A node that stalls, crashes or has its packets held again and again is named and left, and a healthy one never is.
 
 #include <nlohmann/json.hpp>
 
@@ -25,6 +25,17 @@ class SickNodes : public ::testing::Test {
       simulation.at(from + random_between(random, shortest, longest),
                     [&node] { node.host().wake(); });
       from += random_between(random, every * 9 / 10, every * 11 / 10);
+    }
+  }
+  // Likewise for the packets that the machine sends and receives, while its processes run.
+  void hold_packets(const Address& machine, Duration length) {
+    World& world = simulation.world();
+    for (Duration from = kOnset; from < kEnd - 5s; from += 3s) {
+      simulation.at(from, [&world, machine] { world.isolate(machine); });
+      simulation.at(from + length, [&world, machine] {
+        world.heal(machine, "*");
+        world.heal("*", machine);
+      });
     }
   }
   nlohmann::json status() {
@@ -132,6 +143,64 @@ TEST_F(SickNodes, NoneIsFoundWhenThePlayersMachineStutters) {
   simulation.run_until(kEnd - 5s);
   EXPECT_THAT(ailing(), IsEmpty());
   EXPECT_GT(status().at("totals").at("held_up"), 60);
+}
+
+TEST_F(SickNodes, AnEdgeWhoseNetworkHoldsPacketsIsLeft) {
+  simulation.run_until(kOnset - 1s);
+  EdgeNode& edge = cluster.busiest_edge();
+  hold_packets(edge.name(), 600ms);
+  simulation.run_until(kOnset + 10s);
+  EXPECT_THAT(status().at("troubles"), ElementsAre("Sick (network), and taken out: " + edge.name() + "."));
+  simulation.run_until(kOnset + 20s);
+  EXPECT_EQ(edge.load(), 0);
+  simulation.run_until(kOnset + 35s);
+  EXPECT_EQ(status().at("totals").at("held_up"), 0);
+  simulation.finish();
+  EXPECT_THAT(ailing(), ElementsAre(edge.name()));
+  for (const std::size_t audience : {viewers, newcomers})
+    EXPECT_THAT(simulation.findings(audience).refusals, IsEmpty());
+}
+
+TEST_F(SickNodes, AStreamServerWhoseNetworkHoldsPacketsIsLeftAndNoEdgeIsBlamed) {
+  simulation.run_until(kOnset - 1s);
+  StreamNode& server = cluster.carrier_of(0);
+  hold_packets(server.name(), 500ms);
+  simulation.run_until(kOnset + 10s);
+  EXPECT_THAT(ailing(), ElementsAre(server.name()));
+  simulation.run_until(kOnset + 20s);
+  EXPECT_EQ(server.load(), 0);
+  simulation.finish();
+  EXPECT_THAT(ailing(), ElementsAre(server.name()));
+}
+
+TEST_F(SickNodes, IfEveryEdgesPacketsAreHeldNobodyIsMovedAndNewcomersAreRefused) {
+  for (const EdgeNode& edge : cluster.edges) hold_packets(edge.name(), 600ms);
+  simulation.run_until(kEnd - 5s);
+  EXPECT_THAT(ailing(), IsEmpty());
+  for (const EdgeNode& edge : cluster.edges) {
+    EXPECT_FALSE(edge.draining());
+    EXPECT_GT(edge->edge.stats().refused_for.of(wire::Shortage::kLink), 0);
+  }
+  EXPECT_EQ(status().at("totals").at("viewers"), 120);
+}
+
+// The campus has most of the viewers.
+TEST_F(SickNodes, ACampusWithManyOutagesMakesNoneSickAndKeepsNobodyOut) {
+  Returners{.prefix = "home", .groups = 40, .first_lecture = 200, .to = 8s, .back = kEnd}.add_to(simulation);
+  hold_packets(simulation.machine_of(viewers).address(), 600ms);
+  simulation.finish();
+  EXPECT_THAT(ailing(), IsEmpty());
+  EXPECT_THAT(simulation.findings(newcomers).refusals, IsEmpty());
+  EXPECT_THAT(simulation.broken_promises(newcomers), IsEmpty());
+}
+
+TEST_F(SickNodes, NorDoesAClassThatIsMostOfOneEdgesViewers) {
+  const std::size_t lesson =
+      Returners{.prefix = "class", .in_group = 200, .first_lecture = 200, .back = kEnd}.add_to(simulation);
+  hold_packets(simulation.machine_of(lesson).address(), 600ms);
+  simulation.finish();
+  EXPECT_THAT(ailing(), IsEmpty());
+  EXPECT_THAT(simulation.broken_promises(newcomers), IsEmpty());
 }
 
 // Its turns are long because it has too much to do, which draining it would only pass on.

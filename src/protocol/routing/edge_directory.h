@@ -122,6 +122,8 @@ class EdgeDirectory {
   virtual double reserve_nodes() const { return 1; }
   virtual ZoneLevel zone_level() const { return {}; }
   virtual Allowance allowance(Time /*now*/) const { return {}; }
+  // It and most other edges keep having their packets held, so a newcomer would add to that.
+  virtual bool network_fails() const { return false; }
   // Time since 1970 as the director counts it.
   virtual Duration cluster_clock(Time now) const { return now.time_since_epoch(); }
   // Until a director has been heard, this machine's wall clock stands in for that.

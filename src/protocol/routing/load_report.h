@@ -91,6 +91,21 @@ struct Stall {
   Time ended = Time::min();
 };
 
+// A time in which most of a node's connections had nothing acknowledged for longer than the rate's
+// margin, while its process ran.
+struct Silence {
+  // The numbers are sent.
+  enum class Extent : std::uint8_t {
+    kFew,   // They had so few lectures or students that they may be one class.
+    kMany,  // No one class or student explains it.
+    kAll,   // And none was spared.
+  };
+
+  Time began = Time::min();
+  Time ended = Time::min();
+  Extent extent = Extent::kFew;
+};
+
 struct NodeLoad {
   std::uint32_t used = 0;  // Connected viewers, or slots.
   Indicators indicators;
@@ -108,6 +123,7 @@ struct NodeLoad {
   MachineUse use;
   double steering = 0;          // The share of an edge's work that is for small messages.
   std::uint64_t newcomers = 0;  // As Allowance counts them.
+  Silence last_silence;         // It is told once, like a stall.
 
   // Up to 0.4.0, a node states only what is used.
   double booked_share() const { return booked > 0 || room == 0 ? booked : 1.0 * used / room; }

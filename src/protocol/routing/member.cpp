@@ -443,6 +443,11 @@ control::Report Member::make_report(Time now) {
   idle_ = load.used == 0 && !load.strained;
   note_stall(load.last_stall);
   report.set_stall_ms(std::min<Duration>(std::exchange(unreported_stall_, {}), 1h) / 1ms);
+  const Silence& silence = load.last_silence;
+  if (std::exchange(silence_reported_, silence.began) != silence.began) {
+    report.set_silence_ms(std::min<Duration>(silence.ended - silence.began, 1h) / 1ms);
+    report.set_silence_extent(static_cast<std::uint32_t>(silence.extent));
+  }
   add_watched(report, watched_, streams);
   if (report.watched_size() > 0) report.set_watched_at_us(cluster_clock(now).count());
   return report;
@@ -518,6 +523,7 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   turned_away_ = false;
   stranded_ = standing.stranded();
   taken_out_ = standing.taken_out();
+  network_fails_ = standing.network_fails();
   drain_ordered_ = standing.drain_ordered();
   order_version_ = standing.order_version();
   surplus_ = standing.surplus();

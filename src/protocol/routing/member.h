@@ -126,6 +126,7 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   double reserve_nodes() const override { return config_.reserve_nodes; }
   ZoneLevel zone_level() const override { return zone_level_; }
   Allowance allowance(Time now) const override { return allowance_.at(now); }
+  bool network_fails() const override { return joined_ && network_fails_; }
   Duration cluster_clock(Time now) const override { return now.time_since_epoch() + clock_offset_; }
   bool knows_clock() const override { return !director_.empty(); }
 
@@ -203,11 +204,13 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   bool leaving_ = false;
   bool stranded_ = false;
   bool taken_out_ = false;
+  bool network_fails_ = false;
   bool idle_ = true;  // At its last report.
   Time last_poll_ = kNever;
   Time wary_until_ = Time::min();
   Time stalls_noted_until_ = Time::min();
   Duration unreported_stall_{};
+  Time silence_reported_ = Time::min();  // When the last one began.
   bool turned_away_ = false;
   bool joined_ = false;
   std::vector<Call> calls_;  // One for each of config_.directors.

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/core/promises.h"
+
 namespace convoy {
 namespace {
 
@@ -20,15 +22,30 @@ constexpr std::uint32_t kMostDoublings = 6;
 constexpr Duration kProbation = 1min;
 constexpr Duration kForgiveAfter = 1h;
 
+double weight_of(Duration stall) { return stall < kFailingStall ? 1 : kWeightOfFailure; }
+
 }  // namespace
 
 std::string_view name_of(Ailment::Cause cause) {
   if (cause == Ailment::Cause::kSlowDisk) return "slow disk";
+  if (cause == Ailment::Cause::kNetwork) return "network";
   return cause == Ailment::Cause::kCrashes ? "crashes" : "stalls";
 }
 
 void Ailment::note_stall(Time now, Duration length) {
-  add(now, Cause::kStalls, length < kFailingStall ? 1 : kWeightOfFailure);
+  add(now, Cause::kStalls, weight_of(length));
+}
+
+void Ailment::note_silence(Time now, Duration length, bool counts, bool spared_none) {
+  silent_ = now;
+  if (spared_none) all_silent_ = now;
+  if (counts) add(now, Cause::kNetwork, weight_of(length));
+}
+
+bool Ailment::fell_silent(Time now) const { return silent_ > now - kHalfLife; }
+
+bool Ailment::network_fails(Time now) const {
+  return shares_trouble(now) && all_silent_ > now - promise::kRateWindow;
 }
 
 void Ailment::note_crash(Time now) { add(now, Cause::kCrashes, kWeightOfFailure); }

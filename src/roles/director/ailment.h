@@ -11,7 +11,7 @@ namespace convoy {
 class Ailment {
  public:
   // The numbers are stored in etcd.
-  enum class Cause : std::uint8_t { kStalls, kCrashes, kSlowDisk };
+  enum class Cause : std::uint8_t { kStalls, kCrashes, kSlowDisk, kNetwork };
   enum class Phase : std::uint8_t { kWell, kSick, kProbation };
 
   // What the next director needs. It begins the phase afresh.
@@ -22,6 +22,8 @@ class Ailment {
   };
 
   void note_stall(Time now, Duration length);
+  // `counts` if it may be the node's own. Any shows that its peers' need not be theirs.
+  void note_silence(Time now, Duration length, bool counts, bool spared_none);
   void note_crash(Time now);
   // Once a second, for as long as that lasts.
   void note_slow_disk(Time now);
@@ -33,6 +35,7 @@ class Ailment {
   // Acts on what has been noted. While most of its peers are `suspect` too, the cause is `shared`,
   // and no spell begins. True if one does.
   bool judge(Time now, bool shared);
+  bool unjudged() const { return unjudged_; }
   void pardon() { *this = {}; }
 
   Phase phase(Time now) const;
@@ -42,6 +45,11 @@ class Ailment {
   bool suspect(Time now) const;
   // It would be sick, if its peers were well.
   bool shares_trouble(Time now) const { return now < shared_until_; }
+
+  // Its connections have fallen silent in the time that its score goes back.
+  bool fell_silent(Time now) const;
+  // It shares its trouble, and in the rate's last window all of its connections were held.
+  bool network_fails(Time now) const;
 
   Record record(Time now) const;
   // A spell of this term outranks it.
@@ -59,12 +67,14 @@ class Ailment {
   std::uint32_t spells_ = 0;
   Time loaded_ = Time::min();
   Time strained_ = Time::min();
+  Time silent_ = Time::min();
+  Time all_silent_ = Time::min();
   Time sick_until_ = Time::min();
   Time probation_until_ = Time::min();
   Time shared_until_ = Time::min();
 };
 
-// "stalls", "crashes" or "slow disk".
+// "stalls", "crashes", "slow disk" or "network".
 std::string_view name_of(Ailment::Cause cause);
 
 }  // namespace convoy

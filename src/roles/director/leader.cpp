@@ -151,6 +151,11 @@ bool Leader::take_report(Time now, const Peer& peer, const control::Report& mess
   if (!report) return false;
   roster_.note_load(now, peer.name, report->load);
   if (message.stall_ms() > 0) roster_.note_stall(now, peer.name, message.stall_ms() * 1ms);
+  if (message.silence_extent() > static_cast<std::uint32_t>(Silence::Extent::kAll)) return false;
+  if (message.silence_ms() > 0) {
+    roster_.note_silence(now, peer.name, message.silence_ms() * 1ms,
+                         static_cast<Silence::Extent>(message.silence_extent()));
+  }
   if (peer.role != NodeRole::kEdge) return true;
   monitor_.count(peer.name, report->load.indicators);
   monitor_.sight(peer.name, decode_sighting(message));
@@ -172,6 +177,7 @@ void Leader::answer(Time now, LinkId link, Peer& peer) {
     if (peer.role == NodeRole::kEdge) {
       standing.set_crowded_from(entry.crowded_from);
       standing.set_surplus(entry.surplus);
+      standing.set_network_fails(roster_.network_fails());
       if (entry.allowance) {
         standing.mutable_allowance()->set_newcomers(entry.allowance->newcomers);
         standing.mutable_allowance()->set_tight(entry.allowance->tight);

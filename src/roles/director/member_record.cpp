@@ -23,7 +23,7 @@ const control::Note& note_on(const control::Map& record, const NodeName& name) {
 
 Ailment::Record ailment_in(const control::Note& note) {
   const bool known = note.phase() <= static_cast<std::uint32_t>(Ailment::Phase::kProbation) &&
-                     note.cause() <= static_cast<std::uint32_t>(Ailment::Cause::kSlowDisk);
+                     note.cause() <= static_cast<std::uint32_t>(Ailment::Cause::kNetwork);
   if (!known) return {};
   return {static_cast<Ailment::Phase>(note.phase()), static_cast<Ailment::Cause>(note.cause()),
           note.spells()};

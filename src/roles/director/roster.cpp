@@ -250,6 +250,15 @@ void Roster::note_condition(Time now, const NodeName& name, const Condition& con
       entry.impairment < Impairment::kUnfit ? kNever : std::min(entry.unfit_since, now);
 }
 
+// With no peer to compare it with, a node's machine cannot be told from the way to its zone.
+void Roster::note_silence(Time now, const NodeName& name, Duration length, Silence::Extent extent) {
+  Entry& entry = entries_.at(name);
+  const bool has_peer = std::ranges::any_of(
+      entries_, [&](const auto& named) { return is_witness(named.second, entry); });
+  entry.ailment.note_silence(now, length, has_peer && extent >= Silence::Extent::kMany,
+                             extent == Silence::Extent::kAll);
+}
+
 void Roster::note_order_heard(const NodeName& name, std::uint64_t version) {
   entries_.at(name).order_version_heard = version;
 }
@@ -332,7 +341,7 @@ void Roster::review_room(Time now, double reserve_nodes) {
     node.spent = entry.room > 0 && reaches(node.spent, entry.room);
     node.full = (entry.room > 0 && reaches(node.full, limit)) ||
                 (node.capacity > 0 && reaches(node.full, node.capacity)) ||
-                has_spent_allowance(entry);
+                has_spent_allowance(entry) || network_fails_;
     if (entry.passed_over) node.full = node.spent = true;
   }
 }
@@ -443,6 +452,7 @@ std::vector<LinkId> Roster::strand(Time now, const std::set<NodeName>& edges) {
 
 std::vector<LinkId> Roster::review_ailments(Time now, double reserve_nodes) {
   const std::set<NodeName> out = triage(now, entries_, reserve_nodes);
+  network_fails_ = does_network_fail(now, entries_);
   std::vector<LinkId> links;
   for (auto& [name, entry] : entries_) {
     if (entry.info.role == NodeRole::kEdge && entry.link != 0) update_capacity(now, entry);

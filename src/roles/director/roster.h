@@ -106,6 +106,7 @@ class Roster {
   void note_stall(Time now, const NodeName& name, Duration length) {
     entries_.at(name).ailment.note_stall(now, length);
   }
+  void note_silence(Time now, const NodeName& name, Duration length, Silence::Extent extent);
   void note_order_heard(const NodeName& name, std::uint64_t version);
   void note_severed(const NodeName& name, bool severed) { entries_.at(name).severed = severed; }
   void lose_link(Time now, const NodeName& name);
@@ -137,6 +138,8 @@ class Roster {
   // An edge that is only expected may have failed with the last director. This marks it as crowded,
   // so that nobody is moved there.
   void hold_moves_to_expected();
+  // That of most edges' machines keeps holding all their packets.
+  bool network_fails() const { return network_fails_; }
   double newcomer_level() const { return newcomer_level_; }
   // What would make `map` show the live nodes.
   MapDelta changes_to(const ClusterMap& map) const;
@@ -159,6 +162,7 @@ class Roster {
   double newcomer_level_ = 1;
   bool any_has_lectures_ = false;
   bool short_of_slots_ = false;
+  bool network_fails_ = false;
   Time last_review_{};
   Time next_record_of_rooms_{};
   Time last_check_{};

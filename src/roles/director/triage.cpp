@@ -33,6 +33,15 @@ bool is_trouble_shared(Time now, const Peers& peers) {
   return suspects > 1 && 2 * suspects > present;
 }
 
+bool is_silence_shared(Time now, const Roster::Entry& node, const Peers& peers) {
+  if (node.ailment.cause() != Ailment::Cause::kNetwork || !node.ailment.unjudged()) return false;
+  int lead = 0;
+  for (const Roster::Entry* peer : peers) {
+    if (is_witness(*peer, node)) lead += peer->ailment.fell_silent(now) ? 1 : -1;
+  }
+  return lead >= 0;
+}
+
 std::size_t covered_by_reserve(const Peers& peers, double reserve_nodes) {
   std::map<std::string_view, std::size_t> zones;
   for (const Roster::Entry* node : peers) zones[node->info.zone] += node->alive ? 1 : 0;
@@ -76,6 +85,20 @@ void take_out(Time now, const Peers& peers, double reserve_nodes, std::set<NodeN
 
 }  // namespace
 
+bool is_witness(const Roster::Entry& peer, const Roster::Entry& node) {
+  return &peer != &node && peer.alive && peer.used > 0 && peer.info.role == node.info.role &&
+         peer.info.zone == node.info.zone;
+}
+
+bool does_network_fail(Time now, const std::map<NodeName, Roster::Entry>& nodes) {
+  int lead = 0;
+  for (const auto& [name, node] : nodes) {
+    if (node.info.role == NodeRole::kEdge && node.takes_load())
+      lead += node.ailment.network_fails(now) ? 1 : -1;
+  }
+  return lead > 0;
+}
+
 std::set<NodeName> triage(Time now, std::map<NodeName, Roster::Entry>& nodes,
                           double reserve_nodes) {
   std::set<NodeName> out;
@@ -86,7 +109,7 @@ std::set<NodeName> triage(Time now, std::map<NodeName, Roster::Entry>& nodes,
     }
     const bool shared = is_trouble_shared(now, peers);
     for (Roster::Entry* node : peers) {
-      if (!node->ailment.judge(now, shared)) continue;
+      if (!node->ailment.judge(now, shared || is_silence_shared(now, *node, peers))) continue;
       spdlog::warn("{} {} is sick: {}", role_name(role), node->info.name,
                    name_of(node->ailment.cause()));
     }

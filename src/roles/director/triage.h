@@ -12,4 +12,10 @@ namespace convoy {
 // none of a role that is mostly ailing.
 std::set<NodeName> triage(Time now, std::map<NodeName, Roster::Entry>& nodes, double reserve_nodes);
 
+// Trouble on the ways to `node`'s viewers or edges would show on `peer` too.
+bool is_witness(const Roster::Entry& peer, const Roster::Entry& node);
+
+// Most edges keep having all their packets held.
+bool does_network_fail(Time now, const std::map<NodeName, Roster::Entry>& nodes);
+
 }  // namespace convoy

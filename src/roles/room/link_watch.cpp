@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <set>
+#include <utility>
 
 #include "base/core/promises.h"
 #include "protocol/routing/hashing.h"
@@ -15,23 +17,32 @@ bool is_most(std::ptrdiff_t some, std::ptrdiff_t all) { return 2 * some > all; }
 
 }  // namespace
 
-void LinkWatch::offer(Time now, LinkId link) {
+void LinkWatch::offer(Time now, LinkId link, const Audience& audience) {
+  if (!would_watch(link)) return;
   const std::uint64_t key = mix(link, 0);
-  if (sample_.contains(key) || (sample_.size() == kSample && key > sample_.rbegin()->first)) return;
-  if (const auto path = network_.path(link)) sample_.emplace(key, Link{link, {now, *path}});
+  if (const auto known = sample_.find(key); known != sample_.end()) {
+    known->second.audience = audience;
+    return;
+  }
+  if (const auto path = network_.path(link))
+    sample_.emplace(key, Link{link, {now, *path}, audience});
   if (sample_.size() > kSample) sample_.erase(std::prev(sample_.end()));
+}
+
+bool LinkWatch::would_watch(LinkId link) const {
+  return sample_.size() < kSample || mix(link, 0) <= sample_.rbegin()->first;
 }
 
 void LinkWatch::drop(LinkId link) { sample_.erase(mix(link, 0)); }
 
 void LinkWatch::look(Time now) {
-  last_look_ = now;
+  const Duration since_last_look = now - std::exchange(last_look_, now);
   bool shared = true;
   std::ptrdiff_t delayed = 0;
   bool crawling = false;
   boost::container::static_vector<Duration, kSample> overdue;
   for (auto next = sample_.begin(); next != sample_.end();) {
-    auto& [id, lag] = next->second;
+    auto& [id, lag, audience] = next->second;
     const std::optional<PathState> path = network_.path(id);
     if (!path) {
       next = sample_.erase(next);
@@ -58,6 +69,44 @@ void LinkWatch::look(Time now) {
   const bool stands = std::min(backlog_, now - flowed_) > promise::kLongestBurst;
   queueing_ = shared && (stands || most_fall_behind());
   delayed_ = queueing_ || (shared && is_most(delayed, std::ssize(sample_)));
+  watch_for_silence(now, since_last_look);
+}
+
+bool LinkWatch::is_silent(const Link& link) const {
+  return link.lag.silence(last_look_) > promise::kCoveredDelay;
+}
+
+// A stall of this process is counted as that, and hides when acknowledgements came.
+void LinkWatch::watch_for_silence(Time now, Duration since_last_look) {
+  if (since_last_look > promise::kCoveredDelay) awake_since_ = now;
+  const auto silent =
+      std::ranges::count_if(sample_, [this](const auto& each) { return is_silent(each.second); });
+  const Time began = now - promise::kCoveredDelay;
+  if (began > awake_since_ && is_most(silent, std::ssize(sample_))) {
+    if (!silence_) silence_ = {.began = began};
+    silence_->ended = now;
+    silence_->extent = std::max(silence_->extent, extent_of_silence());
+  } else if (silence_ && began > silence_->ended) {
+    last_silence_ = *std::exchange(silence_, {});
+  }
+}
+
+// Lectures are routed without regard to who watches. So a campus that fills most of one edge's
+// lectures does the same on its peers, whereas a class may be on this edge alone.
+Silence::Extent LinkWatch::extent_of_silence() const {
+  std::map<std::uint64_t, int> lead;  // Of the silent links over the others, in each lecture.
+  std::set<std::uint64_t> students;
+  bool spared = false;
+  for (const auto& [key, link] : sample_) {
+    lead[link.audience.lecture] += is_silent(link) ? 1 : -1;
+    if (is_silent(link)) students.insert(link.audience.student);
+    spared = spared || link.lag.last().since_last_acknowledgement < promise::kCoveredDelay;
+  }
+  const auto lectures = std::ranges::count_if(lead, [](const auto& each) { return each.second > 0; });
+  if (!is_most(lectures, std::ssize(lead)) ||
+      std::min<std::size_t>(lectures, students.size()) < tolerance_.least_audiences)
+    return Silence::Extent::kFew;
+  return spared ? Silence::Extent::kMany : Silence::Extent::kAll;
 }
 
 // A link that overflows leaves most connections waiting to resend, and so does an outage. Those
@@ -66,7 +115,7 @@ bool LinkWatch::most_fall_behind() const {
   std::ptrdiff_t behind_or_silent = 0;
   std::size_t struggling = 0;
   for (const auto& [key, link] : sample_) {
-    const bool silent = link.lag.silence(last_look_) > promise::kCoveredDelay;
+    const bool silent = is_silent(link);
     const bool behind =
         link.lag.falling_behind(last_look_) || link.lag.overflowing(last_look_, tolerance_.delay);
     behind_or_silent += behind || silent ? 1 : 0;

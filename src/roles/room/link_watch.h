@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/routing/load_report.h"
 #include "roles/room/link_lag.h"
 
 namespace convoy {
@@ -13,6 +14,12 @@ class LinkWatch {
   struct Tolerance {
     std::size_t least_links = 0;  // Fewer than these prove nothing.
     Duration delay{};             // What a link's transit may gain without that being a rise.
+    std::size_t least_audiences = least_links;  // Fewer may all be behind one way of their own.
+  };
+  // Links that are alike in either may well share a way. Each is a hash.
+  struct Audience {
+    std::uint64_t lecture = 0;
+    std::uint64_t student = 0;
   };
   // Totals over the links while they were watched.
   struct Bytes {
@@ -24,7 +31,9 @@ class LinkWatch {
       : network_(network), tolerance_(tolerance) {}
 
   // For each busy link, as often as is convenient.
-  void offer(Time now, LinkId link);
+  void offer(Time now, LinkId link, const Audience& audience);
+  void offer(Time now, LinkId link) { offer(now, link, {link, link}); }
+  bool would_watch(LinkId link) const;
   void drop(LinkId link);
   void look(Time now);
 
@@ -40,12 +49,19 @@ class LinkWatch {
   const Bytes& bytes() const { return bytes_; }
   // The share of the links that have acknowledged nothing for this long, though they have bytes to.
   double share_silent_for(Duration silence) const;
+  // The last that has ended.
+  const Silence& last_silence() const { return last_silence_; }
 
  private:
   struct Link {
     LinkId id = 0;
     LinkLag lag;
+    Audience audience;
   };
+
+  bool is_silent(const Link& link) const;
+  Silence::Extent extent_of_silence() const;
+  void watch_for_silence(Time now, Duration since_last_look);
 
   const Network& network_;
   Tolerance tolerance_;
@@ -56,6 +72,9 @@ class LinkWatch {
   Duration backlog_{};
   Time flowed_;  // When the links last had no backlog that they were crawling through.
   Time last_look_;
+  Time awake_since_;  // It has looked at its usual pace since then.
+  std::optional<Silence> silence_;  // Under way.
+  Silence last_silence_;
 };
 
 }  // namespace convoy

@@ -1,4 +1,5 @@
 #include "adapters/machine/machine_gauges.h"
+#include "adapters/machine/machine_meter.h"
 
 #include <gmock/gmock.h>
 #include <sched.h>
@@ -115,6 +116,20 @@ TEST(MachineGauges, TellAPartOfACoreToWithinATenth) {
   run_for_200_ms();
   EXPECT_NEAR(gauges.read(start + 1600ms).processor, 0.5, 0.05);
   EXPECT_LT(gauges.read(start + 2400ms).processor, 0.05);
+}
+
+TEST(MachineMeter, NamesTheSameMachineOnlyAtTheSameHost) {
+  const Time start = monotonic_now();
+  MachineMeter edge(start, "10.0.0.1", true);
+  MachineMeter replica(start, "10.0.0.1", false);
+  MachineMeter copy(start, "10.0.0.2", false);
+  run_for_200_ms();
+  const MachineUse use = edge.read(start + 400ms);
+  EXPECT_NE(use.machine, 0);
+  EXPECT_NEAR(use.ran, 0.5, 0.1);
+  EXPECT_GE(use.cores, 1);
+  EXPECT_EQ(replica.read(start + 400ms).machine, use.machine);
+  EXPECT_NE(copy.read(start + 400ms).machine, use.machine);
 }
 
 }  // namespace

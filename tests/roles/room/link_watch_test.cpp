@@ -103,5 +103,38 @@ TEST_F(KnownBug, OnePeerOnAnotherLinkHidesTheBottleneckOfAllTheRest) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(found), "found");
 }
 
+// Of 16 links, so many are silent for 600 ms.
+Silence silence_of(LinkId silent, const std::function<LinkWatch::Audience(LinkId)>& audience) {
+  Paths paths(16);
+  LinkWatch watch(paths, {.least_links = 8, .delay = 60ms});
+  for (int step = 0; step < 100; ++step) {
+    for (auto& [link, way] : paths.ways) {
+      const bool held = link <= silent && step >= 50 && step < 65;
+      way.share = held ? 0 : 20;
+      way.path.since_last_acknowledgement = held ? (step - 49) * Paths::kStep : 0s;
+      watch.offer(paths.now, link, audience(link));
+    }
+    paths.step();
+    watch.look(paths.now);
+  }
+  return watch.last_silence();
+}
+
+TEST(Silences, AreTheNodesOwnOnlyIfNoClassOrStudentExplainsThem) {
+  using enum Silence::Extent;
+  using Audience = LinkWatch::Audience;
+  const auto unlike = [](LinkId link) { return Audience{link, link}; };
+  const Silence all = silence_of(16, unlike);
+  EXPECT_EQ(all.extent, kAll);
+  EXPECT_NEAR(to_seconds(all.ended - all.began), 0.6, 0.05);
+  EXPECT_EQ(silence_of(15, unlike).extent, kMany);
+  EXPECT_EQ(silence_of(8, unlike).began, Time::min());
+  for (const Silence& few : {silence_of(16, [](LinkId link) { return Audience{link % 7, link}; }),
+                             silence_of(16, [](LinkId link) { return Audience{link, 0}; })}) {
+    EXPECT_NE(few.began, Time::min());
+    EXPECT_EQ(few.extent, kFew);
+  }
+}
+
 }  // namespace
 }  // namespace convoy::testing

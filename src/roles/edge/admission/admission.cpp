@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/routing/hashing.h"
 #include "roles/room/margins.h"
 
 namespace convoy {
@@ -170,6 +171,7 @@ Shortage Admission::book(Viewer& viewer) {
   if (!place.held_) {
     if (!owed && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
     if (!owed && newcomers_ >= allowance_.newcomers) return Shortage::kProcessor;
+    if (!owed && directory_.network_fails()) return Shortage::kLink;
     // A victim has nowhere better to be, whereas one who moves is playing.
     if (!victim && room_.guard() != Shortage::kNone) return room_.guard();
     // A jammed link takes a victim only in place of another, as when its own viewers dial anew.
@@ -217,8 +219,10 @@ void Admission::free_place(Viewer& viewer) {
 }
 
 void Admission::watch(Time now, const Viewer& viewer) {
-  viewer.state() == Viewer::State::kMember ? room_.links().offer(now, viewer.link)
-                                           : room_.links().drop(viewer.link);
+  if (viewer.state() != Viewer::State::kMember) return room_.links().drop(viewer.link);
+  if (!room_.links().would_watch(viewer.link)) return;
+  room_.links().offer(now, viewer.link,
+                      {viewer.seat.stream()->group().lecture, hash_name(viewer.grant.student)});
 }
 
 bool Admission::look(Time now) {
@@ -338,6 +342,7 @@ void Admission::describe(EdgeStats& stats) const {
   stats.steering_share = steering_share_;
   stats.steering = steering_;
   stats.newcomers = newcomers_;
+  stats.last_silence = room_.links().last_silence();
   const bool by_ceiling = ceiling_ > 0 && (room == 0 || ceiling_ < room * stats.newcomer_level);
   stats.tightest = by_ceiling ? Shortage::kCeiling
                    : room > 0 ? of_each.tightest()

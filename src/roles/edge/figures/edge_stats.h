@@ -40,8 +40,9 @@ struct EdgeStats {
   double booked = 0;  // The higher of those, were neither in trouble.
   double newcomer_level = 1;
   double steering_share = 1;  // Of its streams, which may go in small messages.
-  double steering = 0;        // As NodeLoad has these two.
+  double steering = 0;        // As NodeLoad has these three.
   std::uint64_t newcomers = 0;
+  Silence last_silence;
 
   // Since the process started.
   std::uint64_t admitted = 0;
