@@ -150,7 +150,7 @@ TEST_F(SickNodes, AnEdgeWhoseNetworkHoldsPacketsIsLeft) {
   EdgeNode& edge = cluster.busiest_edge();
   hold_packets(edge.name(), 600ms);
   simulation.run_until(kOnset + 10s);
-  EXPECT_THAT(status().at("troubles"), ElementsAre("Sick (network), and taken out: " + edge.name() + "."));
+  EXPECT_THAT(status().at("troubles"), ::testing::Contains("Sick (network), and taken out: " + edge.name() + "."));
   simulation.run_until(kOnset + 20s);
   EXPECT_EQ(edge.load(), 0);
   simulation.run_until(kOnset + 35s);

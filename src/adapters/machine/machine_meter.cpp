@@ -19,8 +19,8 @@ constexpr Duration kShortestReading = 250ms;
 
 }  // namespace
 
-MachineMeter::MachineMeter(Time now, std::string_view host, bool reads_idle)
-    : reads_idle_(reads_idle), last_(count(now)) {
+MachineMeter::MachineMeter(Time now, std::string_view host, Greeting greeting)
+    : greeting_(std::move(greeting)), last_(count(now)) {
   std::string boot;
   if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot)) return;
   boost::hash_combine(machine_, boot);
@@ -28,8 +28,9 @@ MachineMeter::MachineMeter(Time now, std::string_view host, bool reads_idle)
 }
 
 MachineMeter::Counts MachineMeter::count(Time now) const {
-  return {now, static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
-          reads_idle_ ? idle_seconds_of_usable_cores() : 0.0};
+  const double ran = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  if (!greeting_) return {now, ran};
+  return {now, ran, idle_seconds_of_usable_cores(), greeting_()};
 }
 
 MachineUse MachineMeter::read(Time now) {
@@ -47,7 +48,8 @@ MachineUse MachineMeter::read(Time now) {
   return use_ = {.machine = machine,
                  .cores = static_cast<double>(CPU_COUNT(&usable)),
                  .ran = (last_.ran - before.ran) / seconds,
-                 .idle = std::max(*last_.idle - *before.idle, 0.0) / seconds};
+                 .idle = std::max(*last_.idle - *before.idle, 0.0) / seconds,
+ .greeting = to_seconds(last_.greeting - before.greeting) / seconds};
 }
 
 }  // namespace convoy::machine

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -11,9 +12,11 @@ namespace convoy::machine {
 // Tells the director which nodes share this one's cores, and what each takes of them.
 class MachineMeter {
  public:
-  // `host` is where other nodes reach this one. Copies of one running virtual machine differ in
+  using Greeting = std::function<Duration()>;  // The time that handshakes have taken so far.
+
+  // Only edges have `greeting`. `host` is where other nodes reach this one. Copies of one running virtual machine differ in
   // nothing else.
-  MachineMeter(Time now, std::string_view host, bool reads_idle);
+  MachineMeter(Time now, std::string_view host, Greeting greeting);
   // Since the last reading. It names no machine if Linux cannot be asked.
   MachineUse read(Time now);
 
@@ -21,13 +24,14 @@ class MachineMeter {
   struct Counts {
     Time time;
     double ran = 0;
-    std::optional<double> idle;
+    std::optional<double> idle = 0.0;
+    Duration greeting{};
   };
 
   Counts count(Time now) const;
 
   std::size_t machine_ = 0;
-  bool reads_idle_;
+  Greeting greeting_;
   Counts last_;
   MachineUse use_;
 };

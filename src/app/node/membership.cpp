@@ -2,7 +2,6 @@
 
 #include <random>
 
-#include "adapters/machine/machine_meter.h"
 #include "adapters/net/event_loop.h"
 #include "app/node/memory_file.h"
 
@@ -53,11 +52,6 @@ MemberConfig membership_of(const Config& config, const NodeName& name, NodeRole 
                       .clock_offset = since_1970 - net::EventLoop::now().time_since_epoch(),
                       .seed = std::random_device()(),
                       .reserve_nodes = config.cluster.reserve_nodes};
-  member.machine =
-      [meter = machine::MachineMeter(net::EventLoop::now(), host_of(member.self.admin_address),
-                                     role == NodeRole::kEdge)](Time now) mutable {
-        return meter.read(now);
-      };
   if ((role == NodeRole::kEdge || role == NodeRole::kStream) && !node.data.empty()) {
     const auto file = std::make_shared<MemoryFile>(node.data);
     member.memory = file->read();

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <systemd/sd-daemon.h>
 
+#include "adapters/machine/machine_meter.h"
 #include "adapters/auth/key_folder.h"
 #include "adapters/net/stall.h"
 #include "app/node/edge_threads.h"
@@ -61,6 +62,11 @@ std::vector<Address> Context::store_seeds() const {
 MemberConfig Context::membership(NodeRole role) const {
   MemberConfig member = membership_of(config, name, role, addresses);
   member.condition = &condition;
+  const auto greeting = [&loop = loop] { return loop.counters().greeting_time; };
+  const auto meter = std::make_shared<machine::MachineMeter>(
+      net::EventLoop::now(), host_of(member.self.admin_address),
+      role == NodeRole::kEdge ? machine::MachineMeter::Greeting(greeting) : nullptr);
+  member.machine = [meter](Time now) { return meter->read(now); };
   return member;
 }
 

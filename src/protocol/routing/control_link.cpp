@@ -233,6 +233,7 @@ Report encode(const LoadReport& report) {
     use.set_cores(static_cast<float>(report.load.use.cores));
     use.set_ran(static_cast<float>(report.load.use.ran));
     use.set_idle(static_cast<float>(report.load.use.idle));
+    use.set_greeting(static_cast<float>(report.load.use.greeting));
     use.set_steering(static_cast<float>(report.load.steering));
     use.set_newcomers(report.load.newcomers);
   }
@@ -278,10 +279,10 @@ std::optional<LoadReport> decode(const Report& message) {
   report.load.from_memory = message.from_memory();
   report.load.held_up = message.held_up();
   const control::MachineUse& use = message.use();
-  for (const float figure : {use.cores(), use.ran(), use.idle(), use.steering()}) {
+  for (const float figure : {use.cores(), use.ran(), use.idle(), use.greeting(), use.steering()}) {
     if (!std::isfinite(figure) || figure < 0) return std::nullopt;
   }
-  report.load.use = {use.machine(), use.cores(), use.ran(), use.idle()};
+  report.load.use = {use.machine(), use.cores(), use.ran(), use.idle(), use.greeting()};
   report.load.steering = std::min(use.steering(), 1.0F);
   report.load.newcomers = use.newcomers();
   Resources& resources = report.load.resources;

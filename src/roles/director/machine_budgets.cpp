@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "roles/director/rounds.h"
 #include "roles/room/margins.h"
 
 namespace convoy {
@@ -28,7 +29,8 @@ struct Tenants {
   std::vector<Roster::Entry*> edges;
   double cores = 0;
   double ran = 0;
-  double steering = 0;  // A part of `ran`, which gives way.
+  double steering = 0;  // These two are parts of `ran` that give way.
+  double greeting = 0;
   double idle = 0;      // This and `list_price` are sums over the edges.
   double list_price = 0;
   double viewers = 0;
@@ -78,7 +80,8 @@ void MachineBudgets::review(Time now, std::map<NodeName, Roster::Entry>& nodes,
     tenants.ran += node.use.ran;
     if (node.info.role != NodeRole::kEdge) continue;
     tenants.edges.push_back(&node);
-    tenants.steering += node.use.ran * node.steering;
+    tenants.steering += std::max(node.use.ran - node.use.greeting, 0.0) * node.steering;
+    tenants.greeting += node.use.greeting;
     tenants.idle += node.use.idle;
     tenants.list_price += node.resources.front().each;
     tenants.viewers += node.used;
@@ -90,21 +93,28 @@ void MachineBudgets::review(Time now, std::map<NodeName, Roster::Entry>& nodes,
   std::erase_if(machines_, [&](const auto& known) { return !machines.contains(known.first); });
   for (const auto& [id, tenants] : machines) {
     Machine& machine = machines_[id];
+    double starts = 0;
     for (Roster::Entry* edge : tenants.edges)
-      machine.newcomers += static_cast<double>(std::exchange(edge->uncounted_newcomers, 0));
+      starts += static_cast<double>(std::exchange(edge->uncounted_newcomers, 0));
+    machine.newcomers += starts;
 
     const auto edges = static_cast<double>(tenants.edges.size());
     // Beside a rival nothing is left idle, though there is more to be had.
     const double could_have =
         std::clamp(tenants.ran + tenants.idle / edges, kFairShare * tenants.cores, tenants.cores);
-    const double lasting = tenants.ran - tenants.steering;
-    const bool telling = lasting > kLightShare * could_have;
     const double list_price = tenants.list_price / edges;
+    const double firm = std::max(tenants.ran - tenants.steering - tenants.greeting, 0.0);
+    const double lasting =
+        std::max(firm - starts / to_seconds(kDirectorRound) * kMostForARequest,
+                 std::min(firm, tenants.viewers * list_price));
+    const bool telling = lasting > kLightShare * could_have;
     const double price = std::clamp(lasting / std::max(tenants.viewers, 1.0),
                                     list_price / kMostPrices,
                                     list_price * (telling ? kMostPrices : kMostLightPrices));
     const double room = kUsableProcessor * could_have;
-    const double free = level_of(id, nodes, reserve_nodes) * room - lasting;
+    double free = level_of(id, nodes, reserve_nodes) * room - lasting;
+    // Starts may use half of the margin. Beyond that they make playing viewers' frames late.
+    if (telling) free = std::min(free, (room + could_have) / 2 - firm - tenants.greeting);
     machine.estimates.push_back({machine.newcomers + free / price, telling, tenants.ran > room});
     if (machine.estimates.size() > kRounds) machine.estimates.pop_front();
     if (machine.estimates.size() >= kLeastRounds) share_out(machine, tenants.edges);

@@ -15,9 +15,6 @@ namespace {
 // The interface also counts other programs' bytes. The list price has the headers, so only tunnels
 // and repeats make a byte dearer. What they add beyond this is set aside like another program's.
 constexpr double kMostBytesForOne = 1.2;
-// Of a core, beyond its handshake: with its save, its stream's opening and its connection's end.
-// A node that starts under a crowd would otherwise charge all that to its first few viewers.
-constexpr double kMostForARequest = 400e-6;
 
 // Trouble closes the guard once it has outlasted the burst of one batch.
 constexpr Duration kBrief = 100ms;

@@ -120,9 +120,9 @@ TEST(MachineGauges, TellAPartOfACoreToWithinATenth) {
 
 TEST(MachineMeter, NamesTheSameMachineOnlyAtTheSameHost) {
   const Time start = monotonic_now();
-  MachineMeter edge(start, "10.0.0.1", true);
-  MachineMeter replica(start, "10.0.0.1", false);
-  MachineMeter copy(start, "10.0.0.2", false);
+  MachineMeter edge(start, "10.0.0.1", [] { return Duration(); });
+  MachineMeter replica(start, "10.0.0.1", nullptr);
+  MachineMeter copy(start, "10.0.0.2", nullptr);
   run_for_200_ms();
   const MachineUse use = edge.read(start + 400ms);
   EXPECT_NE(use.machine, 0);

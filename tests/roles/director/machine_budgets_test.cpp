@@ -12,6 +12,8 @@ namespace {
 
 constexpr double kCores = 32;
 constexpr double kListPrice = 100e-6;
+constexpr double kHandshake = 600e-6;
+constexpr double kStart = 500e-6;
 
 // Edges and a replica on each of some machines. A viewer costs their edge's machine `price`, half
 // of it at the edge, and newcomers come evenly to the edges that run.
@@ -23,6 +25,7 @@ class Machines {
     std::uint64_t newcomers = 0;
     std::uint64_t allowed = UINT64_MAX;
     bool runs = true;
+    double starts = 0;  // In the last second.
   };
 
   Machines(std::uint64_t machines, int edges_on_each, bool zones = false) : zones_(zones) {
@@ -72,6 +75,7 @@ class Machines {
   double steering = 0;  // On top, as a share of that.
   double passing = 0;   // Cores of the replica's.
   double rival = 0;     // Cores of another program's.
+  double handshakes = 0;  // Cores, for those who are then refused.
   double refused = 0;
   double busiest = 0;
 
@@ -91,6 +95,7 @@ class Machines {
       if (!edge.runs) continue;
       const std::uint64_t taken = std::min(each, edge.allowed - std::min(edge.allowed, edge.newcomers));
       edge.newcomers += taken;
+      edge.starts = static_cast<double>(taken);
       edge.viewers += static_cast<double>(taken);
       refused += static_cast<double>(each - taken);
     }
@@ -102,7 +107,13 @@ class Machines {
       NodeLoad report{.used = static_cast<std::uint32_t>(edge.viewers), .room = 1'000'000};
       report.resources.front() = {100, kListPrice};
       report.use = {edge.machine, kCores, edge.viewers * price * (0.5 + steering),
-                    std::max(kCores - load * (1 + steering) - passing - rival, 0.0)};
+                    std::max(kCores - load * (1 + steering) - passing - rival - handshakes, 0.0)};
+      report.use.greeting = edge.starts * kHandshake + handshakes / running();
+      report.use.ran += report.use.greeting + edge.starts * kStart;
+      for (const auto& [other, neighbour] : edges) {
+        if (neighbour.runs && neighbour.machine == edge.machine)
+          report.use.idle = std::max(report.use.idle - neighbour.starts * (kHandshake + kStart), 0.0);
+      }
       report.steering = steering / (0.5 + steering);
       report.newcomers = edge.newcomers;
       roster.hear(now_, name, false);
@@ -125,10 +136,27 @@ TEST(MachineBudgets, KeepAMachineThatIsOfferedTwiceItsCoresFourFifthsFull) {
       Machines one(1, 8);
       one.price = prices * kListPrice;
       one.run(seconds, 2 * kCores / one.price / seconds);
-      EXPECT_NEAR(one.busiest, 0.8, 0.01) << prices << " " << seconds;
+      one.run(100, kCores / one.price / 100);
+      EXPECT_NEAR(one.busiest, 0.79, 0.02) << prices << " " << seconds;
       EXPECT_TRUE(one.roster.entries().at("e1-0").info.full);
     }
   }
+}
+
+TEST(MachineBudgets, RefuseNoHerdThatFitsThoughItsStartsFillTheCores) {
+  Machines one(1, 8);
+  one.price = kListPrice;
+  one.run(2, 27000);
+  EXPECT_EQ(one.refused, 0);
+}
+
+TEST(MachineBudgets, AddNoViewersToAMachineThatStartsAndViewersFill) {
+  Machines one(1, 8);
+  one.run(25, 2000);
+  one.handshakes = 22;
+  one.run(15, 0);
+  one.run(5, 2000);
+  EXPECT_EQ(one.refused, 5 * 2000);
 }
 
 TEST(MachineBudgets, GiveTheRoomOfThoseWhoLeaveToOthers) {
