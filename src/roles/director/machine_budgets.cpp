@@ -17,6 +17,8 @@ constexpr std::size_t kPassingRounds = 3;
 // With fewer, a director that took over in a failure would go by that alone.
 constexpr std::size_t kLeastRounds = 8;
 
+// Beyond this share, handshakes and starts make playing viewers' frames late.
+constexpr double kUsableWithStarts = 0.85;
 // Below this share a load is mostly the cost of waking threads.
 constexpr double kLightShare = 0.25;
 // What a viewer may cost the whole machine, in their edge's list prices: while the load is light,
@@ -113,8 +115,7 @@ void MachineBudgets::review(Time now, std::map<NodeName, Roster::Entry>& nodes,
                                     list_price * (telling ? kMostPrices : kMostLightPrices));
     const double room = kUsableProcessor * could_have;
     double free = level_of(id, nodes, reserve_nodes) * room - lasting;
-    // Starts may use half of the margin. Beyond that they make playing viewers' frames late.
-    if (telling) free = std::min(free, (room + could_have) / 2 - firm - tenants.greeting);
+    if (telling) free = std::min(free, kUsableWithStarts * could_have - firm - tenants.greeting);
     machine.estimates.push_back({machine.newcomers + free / price, telling, tenants.ran > room});
     if (machine.estimates.size() > kRounds) machine.estimates.pop_front();
     if (machine.estimates.size() >= kLeastRounds) share_out(machine, tenants.edges);

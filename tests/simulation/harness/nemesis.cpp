@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 namespace convoy::testing {
 namespace {
 
@@ -19,6 +21,10 @@ Nemesis::Nemesis(Simulation& simulation, std::uint32_t seed, Weather weather, Du
       to_(to) {
   if (weather == Weather::kCalm || weather == Weather::kOverload || weather == Weather::kTenSlots)
     return;
+  if (weather == Weather::kSickness) {
+    simulation.at(from, [this] { sicken(); });
+    return;
+  }
   for (StoreNode& replica : cluster_.replicas) {
     replica.disk().latency = random_between(random_, 1ms, 40ms);
   }
@@ -86,6 +92,34 @@ StoreNode* Nemesis::spare_replica() {
   });
   const bool keeps_quorum = weather_ == Weather::kRough || weather_ == Weather::kZoneLoss;
   return unsound < cluster_.shape().replicas / 2 || !keeps_quorum ? &replica : nullptr;
+}
+
+void Nemesis::sicken() {
+  const std::uint64_t role = random_below(random_, 7);
+  if (role == 0) {
+    StoreNode& replica = any(cluster_.replicas);
+    patient_ = &replica;
+    const Duration usual =
+        std::exchange(replica.disk().latency, random_between(random_, 300ms, 900ms));
+    note("slow the disk of " + replica.name());
+    return simulation_.at(to_, [&replica, usual] { replica.disk().latency = usual; });
+  }
+  patient_ = role < 4 ? static_cast<Node*>(&any(cluster_.edges)) : &any(cluster_.stream_servers);
+  constexpr std::array kSymptoms{&Cluster::freeze, &Cluster::isolate, &Cluster::kill};
+  const auto symptom = kSymptoms.at(random_below(random_, kSymptoms.size()));
+  const Duration longest = random_between(random_, 500ms, 1200ms);
+  const Duration every = random_between(random_, 2s, 8s);
+  for (Duration time = cluster_.elapsed(); time + longest < to_;
+       time += random_between(random_, every * 7 / 10, every * 13 / 10)) {
+    simulation_.at(time, [this, symptom] {
+      (cluster_.*symptom)(*patient_);
+      note(cluster_.faults().back().kind + " " + patient_->name());
+    });
+    simulation_.at(time + random_between(random_, 300ms, longest), [this] {
+      note("repair " + patient_->name());
+      cluster_.repair(*patient_);
+    });
+  }
 }
 
 void Nemesis::strike() {

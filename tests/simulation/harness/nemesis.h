@@ -17,6 +17,9 @@ enum class Weather : std::uint8_t {
   kTenSlots,
   // Three zones, which fail one at a time, between spells of rough weather. Every promise holds.
   kZoneLoss,
+  // One node stalls, crashes or has its packets held again and again, or has a slow disk. Every
+  // promise holds, and no other node is found sick.
+  kSickness,
   // Anything, up to power loss everywhere. Viewers may wait, but get no wrong frame or position,
   // and go back only as promise 4 allows.
   kDisaster,
@@ -28,7 +31,7 @@ enum class Weather : std::uint8_t {
 
 constexpr const char* name_of(Weather weather) {
   constexpr std::array kNames{"calm",      "rough",    "no-quorum",   "overload",     "ten-slots",
-                              "zone-loss", "disaster", "store-storm", "zone-disaster"};
+                              "zone-loss", "sickness", "disaster", "store-storm", "zone-disaster"};
   return kNames.at(static_cast<std::size_t>(weather));
 }
 
@@ -43,8 +46,11 @@ class Nemesis {
 
   // What it did, a line each.
   const std::vector<std::string>& diary() const { return diary_; }
+  // The node that it made sick, if any.
+  const Node* patient() const { return patient_; }
 
  private:
+  void sicken();
   void strike();
   bool strike_zone();
   void strike_node(Node& node);
@@ -75,6 +81,7 @@ class Nemesis {
   Random random_;
   Weather weather_;
   Duration to_;
+  Node* patient_ = nullptr;
   std::set<Zone> lost_zones_;  // Until their nodes have had time to rejoin.
   std::set<Address> draining_;
   std::map<Address, SimulatedDisk::Contents> old_disks_;

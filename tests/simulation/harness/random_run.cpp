@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <ranges>
 
+#include "roles/director/leader.h"
 #include "simulation/harness/trace_builder.h"
 
 namespace convoy::testing {
@@ -164,6 +165,17 @@ std::vector<std::string> needless_rewinds(const check::Findings& findings, const
   return lines;
 }
 
+std::vector<std::string> wrongly_sick(Cluster& cluster, const Node* patient) {
+  DirectorNode* node = cluster.leader();
+  if (node == nullptr) return {"no director is elected"};
+  std::vector<std::string> lines;
+  for (const auto& [name, entry] : (*node)->director.leader()->roster().entries()) {
+    if (name != patient->name() && entry.ailment.record(node->host().now()).spells > 0)
+      lines.push_back(name + " was healthy, and was found sick");
+  }
+  return lines;
+}
+
 std::uint32_t from_environment(const char* name, std::uint32_t otherwise) {
   const char* value = std::getenv(name);
   return value == nullptr ? otherwise : std::stoul(value);
@@ -182,7 +194,7 @@ std::vector<Weather> weathers_of(std::uint32_t seed) {
   if (digit == 0) return {Weather::kCalm, Weather::kOverload};
   if (digit < 3) return {Weather::kRough, Weather::kNoQuorum};
   if (digit < 5) return {Weather::kRough, Weather::kZoneLoss};
-  if (digit < 7) return {Weather::kRough};
+  if (digit < 7) return {Weather::kRough, Weather::kSickness};
   if (digit == 7) return {Weather::kDisaster, Weather::kZoneDisaster};
   return {digit < 9 ? Weather::kDisaster : Weather::kStoreStorm};
 }
@@ -233,6 +245,8 @@ RunResult run_seed(std::uint32_t seed, Weather weather, std::uint64_t memory_byt
     result.frames_shown += findings.frames_shown;
     result.victims += simulation.verdict(audience).victims;
   }
+  if (weather == Weather::kSickness)
+    append(result.problems, wrongly_sick(simulation.cluster(), nemesis.patient()));
   for (const std::size_t device : unruly) {
     append(result.problems, wrong_answers(simulation.findings(device)));
   }
