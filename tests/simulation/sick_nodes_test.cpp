@@ -1,4 +1,4 @@
-// A node that stalls, crashes or has its packets held again and again is named and left, and a healthy one never is.
+// A node that stalls, crashes or has its packets held is named and left, and no healthy one is.
 
 #include <nlohmann/json.hpp>
 
@@ -150,7 +150,8 @@ TEST_F(SickNodes, AnEdgeWhoseNetworkHoldsPacketsIsLeft) {
   EdgeNode& edge = cluster.busiest_edge();
   hold_packets(edge.name(), 600ms);
   simulation.run_until(kOnset + 10s);
-  EXPECT_THAT(status().at("troubles"), ::testing::Contains("Sick (network), and taken out: " + edge.name() + "."));
+  EXPECT_THAT(status().at("troubles"),
+              ::testing::Contains("Sick (network), and taken out: " + edge.name() + "."));
   simulation.run_until(kOnset + 20s);
   EXPECT_EQ(edge.load(), 0);
   simulation.run_until(kOnset + 35s);
@@ -186,7 +187,8 @@ TEST_F(SickNodes, IfEveryEdgesPacketsAreHeldNobodyIsMovedAndNewcomersAreRefused)
 
 // The campus has most of the viewers.
 TEST_F(SickNodes, ACampusWithManyOutagesMakesNoneSickAndKeepsNobodyOut) {
-  Returners{.prefix = "home", .groups = 40, .first_lecture = 200, .to = 8s, .back = kEnd}.add_to(simulation);
+  Returners{.prefix = "home", .groups = 40, .first_lecture = 200, .to = 8s, .back = kEnd}.add_to(
+      simulation);
   hold_packets(simulation.machine_of(viewers).address(), 600ms);
   simulation.finish();
   EXPECT_THAT(ailing(), IsEmpty());
@@ -196,7 +198,8 @@ TEST_F(SickNodes, ACampusWithManyOutagesMakesNoneSickAndKeepsNobodyOut) {
 
 TEST_F(SickNodes, NorDoesAClassThatIsMostOfOneEdgesViewers) {
   const std::size_t lesson =
-      Returners{.prefix = "class", .in_group = 200, .first_lecture = 200, .back = kEnd}.add_to(simulation);
+      Returners{.prefix = "class", .in_group = 200, .first_lecture = 200, .back = kEnd}.add_to(
+          simulation);
   hold_packets(simulation.machine_of(lesson).address(), 600ms);
   simulation.finish();
   EXPECT_THAT(ailing(), IsEmpty());

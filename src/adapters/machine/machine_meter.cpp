@@ -49,7 +49,7 @@ MachineUse MachineMeter::read(Time now) {
                  .cores = static_cast<double>(CPU_COUNT(&usable)),
                  .ran = (last_.ran - before.ran) / seconds,
                  .idle = std::max(*last_.idle - *before.idle, 0.0) / seconds,
- .greeting = to_seconds(last_.greeting - before.greeting) / seconds};
+                 .greeting = to_seconds(last_.greeting - before.greeting) / seconds};
 }
 
 }  // namespace convoy::machine

@@ -14,8 +14,8 @@ class MachineMeter {
  public:
   using Greeting = std::function<Duration()>;  // The time that handshakes have taken so far.
 
-  // Only edges have `greeting`. `host` is where other nodes reach this one. Copies of one running virtual machine differ in
-  // nothing else.
+  // Only edges have `greeting`. `host` is where other nodes reach this one. Copies of one running
+  // virtual machine differ in nothing else.
   MachineMeter(Time now, std::string_view host, Greeting greeting);
   // Since the last reading. It names no machine if Linux cannot be asked.
   MachineUse read(Time now);

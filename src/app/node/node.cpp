@@ -4,8 +4,8 @@
 #include <sys/resource.h>
 #include <systemd/sd-daemon.h>
 
-#include "adapters/machine/machine_meter.h"
 #include "adapters/auth/key_folder.h"
+#include "adapters/machine/machine_meter.h"
 #include "adapters/net/stall.h"
 #include "app/node/edge_threads.h"
 #include "app/node/membership.h"

@@ -8,7 +8,7 @@ namespace convoy {
 struct MachineUse {
   std::uint64_t machine = 0;  // The same for all nodes on the same cores. 0 if unknown.
   double cores = 0;
-  double ran = 0;   // In cores.
+  double ran = 0;  // In cores.
   // Likewise. Only edges read these two.
   double idle = 0;
   double greeting = 0;  // The part of `ran` that went to handshakes.

@@ -32,9 +32,7 @@ std::string_view name_of(Ailment::Cause cause) {
   return cause == Ailment::Cause::kCrashes ? "crashes" : "stalls";
 }
 
-void Ailment::note_stall(Time now, Duration length) {
-  add(now, Cause::kStalls, weight_of(length));
-}
+void Ailment::note_stall(Time now, Duration length) { add(now, Cause::kStalls, weight_of(length)); }
 
 void Ailment::note_silence(Time now, Duration length, bool counts, bool spared_none) {
   silent_ = now;

@@ -33,7 +33,7 @@ struct Tenants {
   double ran = 0;
   double steering = 0;  // These two are parts of `ran` that give way.
   double greeting = 0;
-  double idle = 0;      // This and `list_price` are sums over the edges.
+  double idle = 0;  // This and `list_price` are sums over the edges.
   double list_price = 0;
   double viewers = 0;
 };
@@ -106,13 +106,12 @@ void MachineBudgets::review(Time now, std::map<NodeName, Roster::Entry>& nodes,
         std::clamp(tenants.ran + tenants.idle / edges, kFairShare * tenants.cores, tenants.cores);
     const double list_price = tenants.list_price / edges;
     const double firm = std::max(tenants.ran - tenants.steering - tenants.greeting, 0.0);
-    const double lasting =
-        std::max(firm - starts / to_seconds(kDirectorRound) * kMostForARequest,
-                 std::min(firm, tenants.viewers * list_price));
+    const double lasting = std::max(firm - starts / to_seconds(kDirectorRound) * kMostForARequest,
+                                    std::min(firm, tenants.viewers * list_price));
     const bool telling = lasting > kLightShare * could_have;
-    const double price = std::clamp(lasting / std::max(tenants.viewers, 1.0),
-                                    list_price / kMostPrices,
-                                    list_price * (telling ? kMostPrices : kMostLightPrices));
+    const double price =
+        std::clamp(lasting / std::max(tenants.viewers, 1.0), list_price / kMostPrices,
+                   list_price * (telling ? kMostPrices : kMostLightPrices));
     const double room = kUsableProcessor * could_have;
     double free = level_of(id, nodes, reserve_nodes) * room - lasting;
     if (telling) free = std::min(free, kUsableWithStarts * could_have - firm - tenants.greeting);

@@ -48,7 +48,7 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
           .held_up = static_cast<std::uint32_t>(now.held_up),
           .steering = now.steering,
           .newcomers = now.newcomers,
- .last_silence = now.last_silence};
+          .last_silence = now.last_silence};
 }
 
 std::size_t Edge::viewers() const { return connections_->places_taken(); }

@@ -102,7 +102,8 @@ Silence::Extent LinkWatch::extent_of_silence() const {
     if (is_silent(link)) students.insert(link.audience.student);
     spared = spared || link.lag.last().since_last_acknowledgement < promise::kCoveredDelay;
   }
-  const auto lectures = std::ranges::count_if(lead, [](const auto& each) { return each.second > 0; });
+  const auto lectures =
+      std::ranges::count_if(lead, [](const auto& each) { return each.second > 0; });
   if (!is_most(lectures, std::ssize(lead)) ||
       std::min<std::size_t>(lectures, students.size()) < tolerance_.least_audiences)
     return Silence::Extent::kFew;

@@ -72,7 +72,7 @@ class LinkWatch {
   Duration backlog_{};
   Time flowed_;  // When the links last had no backlog that they were crawling through.
   Time last_look_;
-  Time awake_since_;  // It has looked at its usual pace since then.
+  Time awake_since_;                // It has looked at its usual pace since then.
   std::optional<Silence> silence_;  // Under way.
   Silence last_silence_;
 };

@@ -29,7 +29,8 @@ constexpr double kMostBytesInBeat = 256 << 10;
 // No frames are added to a link's queue beyond this. Well above it, the network ends the link.
 constexpr double kMostQueuedBytes = 40 << 20;
 // A transit is known only to the nearest tick.
-constexpr LinkWatch::Tolerance kTolerance{.least_links = 1, .delay = kTick * 3 / 2, .least_audiences = 3};
+constexpr LinkWatch::Tolerance kTolerance{
+    .least_links = 1, .delay = kTick * 3 / 2, .least_audiences = 3};
 
 // The share of `work` that must go, once the room has found that some must.
 double excess(const Room& room, const Work& work) {
@@ -351,7 +352,7 @@ NodeLoad StreamServer::report() const {
                     static_cast<double>(room_millislots()),
           .last_stall = last_stall_,
           .strained = room_.strained(),
- .last_silence = room_.links().last_silence()};
+          .last_silence = room_.links().last_silence()};
 }
 
 bool StreamServer::has_room(const EdgeLink& edge, std::uint64_t millislots,

@@ -72,9 +72,9 @@ class Machines {
   Roster roster;
   std::map<NodeName, Edge> edges;
   double price = 2 * kListPrice;
-  double steering = 0;  // On top, as a share of that.
-  double passing = 0;   // Cores of the replica's.
-  double rival = 0;     // Cores of another program's.
+  double steering = 0;    // On top, as a share of that.
+  double passing = 0;     // Cores of the replica's.
+  double rival = 0;       // Cores of another program's.
   double handshakes = 0;  // Cores, for those who are then refused.
   double refused = 0;
   double busiest = 0;
@@ -93,7 +93,8 @@ class Machines {
     const auto each = static_cast<std::uint64_t>(arrivals / running());
     for (auto& [name, edge] : edges) {
       if (!edge.runs) continue;
-      const std::uint64_t taken = std::min(each, edge.allowed - std::min(edge.allowed, edge.newcomers));
+      const std::uint64_t taken =
+          std::min(each, edge.allowed - std::min(edge.allowed, edge.newcomers));
       edge.newcomers += taken;
       edge.starts = static_cast<double>(taken);
       edge.viewers += static_cast<double>(taken);
@@ -112,7 +113,8 @@ class Machines {
       report.use.ran += report.use.greeting + edge.starts * kStart;
       for (const auto& [other, neighbour] : edges) {
         if (neighbour.runs && neighbour.machine == edge.machine)
-          report.use.idle = std::max(report.use.idle - neighbour.starts * (kHandshake + kStart), 0.0);
+          report.use.idle =
+              std::max(report.use.idle - neighbour.starts * (kHandshake + kStart), 0.0);
       }
       report.steering = steering / (0.5 + steering);
       report.newcomers = edge.newcomers;

@@ -129,8 +129,13 @@ TEST(Silences, AreTheNodesOwnOnlyIfNoClassOrStudentExplainsThem) {
   EXPECT_NEAR(to_seconds(all.ended - all.began), 0.6, 0.05);
   EXPECT_EQ(silence_of(15, unlike).extent, kMany);
   EXPECT_EQ(silence_of(8, unlike).began, Time::min());
-  for (const Silence& few : {silence_of(16, [](LinkId link) { return Audience{link % 7, link}; }),
-                             silence_of(16, [](LinkId link) { return Audience{link, 0}; })}) {
+  for (const Silence& few : {silence_of(16,
+                                        [](LinkId link) {
+                                          return Audience{link % 7, link};
+                                        }),
+                             silence_of(16, [](LinkId link) {
+                               return Audience{link, 0};
+                             })}) {
     EXPECT_NE(few.began, Time::min());
     EXPECT_EQ(few.extent, kFew);
   }

@@ -30,8 +30,8 @@ enum class Weather : std::uint8_t {
 };
 
 constexpr const char* name_of(Weather weather) {
-  constexpr std::array kNames{"calm",      "rough",    "no-quorum",   "overload",     "ten-slots",
-                              "zone-loss", "sickness", "disaster", "store-storm", "zone-disaster"};
+  constexpr std::array kNames{"calm",      "rough",    "no-quorum", "overload",    "ten-slots",
+                              "zone-loss", "sickness", "disaster",  "store-storm", "zone-disaster"};
   return kNames.at(static_cast<std::size_t>(weather));
 }
 

@@ -92,7 +92,9 @@ Room::Load Admission::load_of(const Work& work, Demand demand) const {
 
 // Half, so that newcomers and victims find room before the next answer takes effect.
 double Admission::spare_bytes_per_second() const {
-  if (room_.guard() != Shortage::kNone || room_.congested(looked_) || carried_.late || allowance_.tight) return 0;
+  if (room_.guard() != Shortage::kNone || room_.congested(looked_) || carried_.late ||
+      allowance_.tight)
+    return 0;
   const Room::Load taken = load_of(booked(), Demand::kNew);
   const Room::Load each = room_.load(kDownloadedByte, Demand::kNew);
   const double link = 1 - taken.link;
@@ -304,7 +306,8 @@ void Admission::review_streams(Time now) {
   // Viewers are booked in full batches, so small messages get only the room that nobody has booked
   // and handshakes do not need, and the bytes that longer ones spare.
   const Room::Load load = load_of(work + steering + spared * -1, Demand::kNew);
-  const bool fits = load.link < 1 && load.processor + room_.greeting_load() < 1 && !allowance_.tight;
+  const bool fits =
+      load.link < 1 && load.processor + room_.greeting_load() < 1 && !allowance_.tight;
   steering_share_ += fits ? 1.0 / kReviewsToResumeSteering : -1.0 / kReviewsToStopSteering;
   steering_share_ = std::clamp(steering_share_, 0.0, 1.0);
 }
