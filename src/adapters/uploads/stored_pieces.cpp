@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <random>
+
 namespace convoy::uploads {
 namespace {
 
@@ -27,8 +29,11 @@ std::set<std::string> StoredPieces::uploads_in(const Objects& objects) {
   return uploads;
 }
 
+// A bucket's client takes an object with the same bytes for its own write.
 bool StoredPieces::begin(const std::string& name) const {
-  return objects_.put_if(folder_ + name + ".begun", "begun", std::nullopt);
+  std::random_device random;
+  return objects_.put_if(folder_ + name + ".begun", fmt::format("{:08x}{:08x}", random(), random()),
+                         std::nullopt);
 }
 
 void StoredPieces::put(const std::string& name, std::string_view bytes) const {
