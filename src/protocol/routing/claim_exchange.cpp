@@ -10,7 +10,17 @@ namespace {
 
 // Every edge hears them all, so those for a failure's victims are spread over some seconds.
 constexpr std::size_t kMostInAMessage = 64;
+// So that the director sends under 5 MB/s of them, however many edges there are: in each beat, this
+// many of 28 bytes over all its links.
+constexpr std::size_t kMostPassedOn = 80'000;
 constexpr Duration kHangUpAfter = control::kLongestWait;
+
+std::size_t share_of_claims(const ClusterMap& map) {
+  const std::size_t edges = std::ranges::count_if(
+      map.nodes, [](const auto& named) { return named.second.role == NodeRole::kEdge; });
+  return std::clamp<std::size_t>(kMostPassedOn / std::max<std::size_t>(edges * edges, 1), 1,
+                                 kMostInAMessage);
+}
 
 template <typename Message>
 void move_claims(std::vector<PassClaim>& claims, Message& message) {
@@ -26,9 +36,10 @@ void move_claims(std::vector<PassClaim>& claims, Message& message) {
 }  // namespace
 
 bool ClaimExchange::add(const PassClaim& claim, bool has_director) {
+  if (for_director_.empty() && for_edges_.empty()) most_in_a_message_ = share_of_claims(map_);
   const bool direct = !has_director || !callers_.empty();
-  if (has_director && for_director_.size() == kMostInAMessage) return false;
-  if (direct && for_edges_.size() == kMostInAMessage) return false;
+  if (has_director && for_director_.size() >= most_in_a_message_) return false;
+  if (direct && for_edges_.size() >= most_in_a_message_) return false;
   if (has_director) for_director_.push_back(claim);
   if (direct) for_edges_.push_back(claim);
   return true;

@@ -43,6 +43,7 @@ class ClaimExchange final : public LinkHandler {
   Network& network_;
   NodeName self_;
   const ClusterMap& map_;
+  std::size_t most_in_a_message_ = 0;
   std::vector<PassClaim> for_director_;
   std::vector<PassClaim> for_edges_;
   std::vector<PassClaim> heard_;

@@ -52,7 +52,7 @@ double level_of(std::uint64_t machine, const std::map<NodeName, Roster::Entry>& 
     const double room = node.room > 0 ? node.common_room : node.recorded_room;
     const bool here = node.use.machine == machine;
     built += room;
-    if (here || node.takes_load()) serving += room;
+    if (here || node.backs_reserve()) serving += room;
     if (here || !node.takes_load()) continue;
     largest = std::max(largest, room);
     if (!node.info.zone.empty())

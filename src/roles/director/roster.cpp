@@ -310,7 +310,7 @@ void Roster::review_levels(Time now, double reserve_nodes) {
     if (entry.info.role != NodeRole::kEdge || entry.room == 0) continue;
     const double weight = entry.common_room / entry.room;
     if (entry.alive) {
-      pool.push_back({entry.used * weight, entry.takes_load() ? entry.common_room : 0.0});
+      pool.push_back({entry.used * weight, entry.backs_reserve() ? entry.common_room : 0.0});
     } else if (now - entry.last_heard < promise::kRecovery && !zone_reserve) {
       // A zone's reserve would hold these already.
       pool.push_back({.used = entry.victims * weight});

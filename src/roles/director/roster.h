@@ -76,8 +76,13 @@ class Roster {
     std::optional<Allowance> allowance;
 
     bool drained() const;
-    // Only then does its room count: as the reserve, as a share, or as free slots.
+    // Only then does its room count as a share, or as free slots.
     bool takes_load() const { return alive && !info.draining && !passed_over; }
+    // A sick node is let back when the others have no room, so it stays a part of the reserve.
+    bool backs_reserve() const {
+      return takes_load() ||
+             (alive && taken_out && !passed_over && !drain_ordered && !info.drain_passes);
+    }
     // The less of its measured room and its setting, or 0 if it has neither.
     std::uint32_t capacity() const;
   };

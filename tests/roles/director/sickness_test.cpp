@@ -67,6 +67,13 @@ TEST_F(Sickness, ThreeStallsTakeAnEdgeOutAndTwoDoNot) {
   EXPECT_EQ(plane.get("drains/e0").at("sickness"), "stalls");
 }
 
+TEST_F(Sickness, NoSecondReserveIsKeptWhileAnEdgeIsOut) {
+  for (const char* name : {"e0", "e1", "e2", "e3", "e4"}) plane.node(name).room = 3000;
+  stall({"e0"}, 3);
+  ASSERT_THAT(draining(), ElementsAre("e0"));
+  EXPECT_NEAR(plane.member("e4").newcomer_level(), 0.8, 0.001);
+}
+
 TEST_F(Sickness, AStallNowAndThenIsNone) {
   for (int time = 0; time < 20; ++time) {
     stall({"e0"}, 1);
