@@ -25,8 +25,10 @@ std::size_t head_bytes(std::uint64_t number) { return 1 + Output::VarintSize64(n
 void append_head(Parcel& out, std::uint8_t tag, std::uint64_t number) {
   constexpr std::size_t kMostVarintBytes = 10;
   std::array<std::uint8_t, 1 + kMostVarintBytes> head{tag};
-  Output::WriteVarint64ToArray(number, &head[1]);
-  out.append(std::string_view(reinterpret_cast<const char*>(head.data()), head_bytes(number)));
+  const std::uint8_t* const end = Output::WriteVarint64ToArray(number, &head[1]);
+  // One by one, as a wider load of bytes that were just stored waits for all earlier stores.
+  for (const std::uint8_t* byte = head.data(); byte != end; ++byte)
+    out.append(std::string_view(reinterpret_cast<const char*>(byte), 1));
 }
 
 Input input_from(std::string_view bytes) {
