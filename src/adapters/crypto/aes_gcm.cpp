@@ -19,15 +19,6 @@ constexpr std::size_t kBytesAhead = 2 * kStepBytes;
 constexpr std::size_t kLeastBytesInSteps = 2 << 10;
 constexpr std::size_t kBlockBytes = 16;
 
-// Into the second level, which has room for more requests than the first. It may pass the text's
-// end, as what comes next usually lies there.
-void fetch_ahead(const char* place, std::size_t from, std::size_t to) {
-  constexpr std::size_t kCacheLine = 64;
-  for (std::size_t offset = from; offset < to; offset += kCacheLine)
-    __builtin_prefetch(place + offset, 0, 2);
-  asm volatile("");
-}
-
 // The library's functions for one length of key. Threads may share them.
 struct Functions {
   aes_gcm_pre_t prepare;
@@ -59,13 +50,13 @@ const Functions& functions_for(std::size_t key_bytes) {
 const std::uint8_t* raw(const char* bytes) { return reinterpret_cast<const std::uint8_t*>(bytes); }
 std::uint8_t* raw(char* bytes) { return reinterpret_cast<std::uint8_t*>(bytes); }
 
-// `cold` is where `from` or `to` begins.
+// `cold` is where `from` or `to` begins. Fetching passes its end, where the next text usually lies.
 void take_steps(aes_gcm_enc_dec_update_t update, const gcm_key_data& key, gcm_context_data& state,
                 std::string_view from, char* to, const char* cold) {
-  fetch_ahead(cold, 0, kBytesAhead);
+  fetch_early(cold, kBytesAhead);
   for (std::size_t done = 0; done < from.size(); done += kStepBytes) {
     const std::string_view step = from.substr(done, kStepBytes);
-    fetch_ahead(cold + done, kBytesAhead, kBytesAhead + step.size());
+    fetch_early(cold + done + kBytesAhead, step.size());
     update(&key, &state, raw(to + done), raw(step.data()), step.size());
   }
 }

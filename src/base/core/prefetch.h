@@ -11,12 +11,14 @@ namespace convoy {
 
 inline void fetch_early(const void* memory, std::size_t bytes) {
   constexpr std::size_t kCacheLine = 64;
+  // The second level takes more requests at once than the first, which a batch would overflow too.
+  constexpr int kToSecondLevel = 2;
   if (memory == nullptr) return;
   const auto* first = static_cast<const char*>(memory);
   for (std::size_t offset = 0; offset < bytes; offset += kCacheLine) {
-    __builtin_prefetch(first + offset);
+    __builtin_prefetch(first + offset, 0, kToSecondLevel);
   }
-  __builtin_prefetch(first + bytes - 1);
+  __builtin_prefetch(first + bytes - 1, 0, kToSecondLevel);
   // GCC drops a call that does nothing else.
   asm volatile("");
 }

@@ -27,8 +27,14 @@ constexpr std::size_t divide_up(std::size_t amount, std::size_t parts) {
 // Where cores are short, more edges would only share them. Fewer wake less often and merge more.
 // A thread carries 5,000 viewers of tiny frames as it does 3,000 of real video. With standbys and a
 // lost edge's victims, more would pass 14,000 connections, where Linux gets slow to find ports.
-std::size_t viewers_for_crowded_edge(const Demand& demand) {
-  return 5000 - 2000 * std::min(demand.frame_bytes, kRealFrameBytes) / kRealFrameBytes;
+// Edges that are so full need one more, as admission keeps room for the loss of one.
+std::size_t crowded_edges(const Demand& demand) {
+  constexpr std::size_t kOfRealVideo = 3000;
+  constexpr std::size_t kOfTinyFrames = 5000;
+  const std::size_t each = kOfTinyFrames - (kOfTinyFrames - kOfRealVideo) *
+                                               std::min(demand.frame_bytes, kRealFrameBytes) /
+                                               kRealFrameBytes;
+  return std::min(divide_up(demand.viewers, kOfRealVideo), divide_up(demand.viewers, each) + 1);
 }
 
 std::size_t count_faults(const Demand& demand, std::string_view role) {
@@ -110,7 +116,7 @@ Sizing size_cluster(const Demand& demand, std::size_t cores) {
   ClusterShape shape{.zones = demand.zones.count,
                      .central_streams = demand.zones.central_round_trip_ms.has_value()};
   const std::size_t edges =
-      std::max({shape.edges, divide_up(demand.viewers, viewers_for_crowded_edge(demand)),
+      std::max({shape.edges, crowded_edges(demand),
                 std::min(divide_up(demand.viewers, kViewersPerEdge), cores / 2)});
   shape.edges = demand.edges.value_or(with_spares(demand, "edge", edges));
   const std::size_t servers = std::max(

@@ -78,6 +78,7 @@ TEST(SizeCluster, SmallFramesFillEdgesFurtherAndLeaveRoomForALostOne) {
   EXPECT_GE((sizing.shape.edges - 1) * sizing.edge_capacity * 0.8, national.viewers);
   EXPECT_LT(2 * sizing.edge_capacity, 14'000);  // Each viewer may have a standby.
   EXPECT_EQ(sizing.edge_threads, 1);
+  EXPECT_EQ(size_cluster({.viewers = 9900, .frame_bytes = 128}, 4).shape.edges, 3);
   national.frame_bytes = kRealFrameBytes;
   EXPECT_GT(size_cluster(national, 32).shape.edges, sizing.shape.edges * 3 / 2);
 }
