@@ -7,7 +7,6 @@
 #include "base/core/invariant.h"
 #include "protocol/routing/control_link.h"
 #include "protocol/routing/hashing.h"
-#include "protocol/routing/reserve.h"
 #include "protocol/routing/server_subset.h"
 
 namespace convoy {
@@ -16,16 +15,10 @@ namespace {
 // Longer than a cluster's nodes take to stop, one after another.
 constexpr Duration kForgetNodeAfter = 10min;
 constexpr Duration kPauseAfterRejection = 2s;
-constexpr Duration kShortestRedial = 20ms;
-constexpr Duration kLongestRedial = 200ms;
 // A delayed message makes the director's clock look slow, never fast. So a later reading is taken
 // at once and an earlier one by this much a beat, which still follows any real drift.
 constexpr Duration kClockSetback = 1ms;
 constexpr int kMaxWatchedStreams = 1000;
-// Beats are too far apart to show most stalls. So a node that is in doubt looks at the clock this
-// often, and a replica is in doubt for a while after it has been late.
-constexpr Duration kCloseWatch = 25ms;
-constexpr Duration kWaryFor = 30s;
 
 void add_watched(control::Report& report, const std::vector<LectureId>& lectures,
                  const std::vector<StreamSample>& streams) {
@@ -70,8 +63,7 @@ Member::Member(Network& network, MemberConfig config, LoadSource source)
       source_(std::move(source)),
       editions_(source_.library, config_.memory.editions),
       random_(config_.seed),
-      clock_offset_(config_.clock_offset),
-      calls_(config_.directors.size()) {
+      clock_offset_(config_.clock_offset) {
   invariant(!config_.directors.empty(), "a member needs a director's address");
   if (config_.memory.order_version > 0) {
     drain_ordered_ = config_.memory.drain_ordered;
@@ -165,26 +157,11 @@ bool Member::others_have_room() const {
 }
 
 Time Member::poll(Time now) {
-  if (now >= forfeit_ends_) set_zone_level(granted_level_);
-  if (now - control::kSilenceLimit > poll_due_) forfeit_zone_level(now);
-  return poll_due_ =
-             std::min({watch_for_stalls(now), consult_witnesses(now), tend_link(now),
-                       learn_without_director(now), claims_.poll(now, joined_), forfeit_ends_});
-}
-
-// A node that carries load reports its own stalls, as only it can tell them from too much work.
-Time Member::watch_for_stalls(Time now) {
-  const Time due = std::max(poll_due_, std::exchange(last_poll_, now));
-  if (idle_ && due < now - promise::kCoveredDelay) note_stall({due, now});
-  if (config_.self.role == NodeRole::kStore && due < now - 4 * kCloseWatch)
-    wary_until_ = now + kWaryFor;
-  return taken_out_ || now < wary_until_ ? now + kCloseWatch : kNever;
-}
-
-void Member::note_stall(const Stall& stall) {
-  if (stall.began <= stalls_noted_until_) return;
-  stalls_noted_until_ = stall.ended;
-  unreported_stall_ = std::max(unreported_stall_, stall.ended - stall.began);
+  if (now >= limits_.forfeit_ends()) limits_.end_forfeit();
+  if (now - control::kSilenceLimit > poll_due_) limits_.forfeit_zone_level(now);
+  return poll_due_ = std::min({stalls_.poll(now, poll_due_, taken_out_), consult_witnesses(now),
+                               tend_link(now), learn_without_director(now),
+                               claims_.poll(now, joined_), limits_.forfeit_ends()});
 }
 
 // An edge may have been down at a closing, so its own disk is not enough.
@@ -246,7 +223,7 @@ Time Member::consult_witnesses(Time now) {
   if (severed()) {
     spdlog::info("{} is no longer cut off from the other zones", config_.self.name);
     beyond_.reset();
-    if (!joined_) forfeit_zone_level(now);
+    if (!joined_) limits_.forfeit_zone_level(now);
     return next;
   }
   spdlog::warn("{} hears neither the store nor most zones: sending its viewers to try their edges",
@@ -265,14 +242,14 @@ Time Member::consult_witnesses(Time now) {
 Time Member::tend_link(Time now) {
   if (link_ != 0 && now >= last_heard_ + control::kLongestWait) give_up_link(now);
   first_poll_ = std::min(first_poll_, now);
-  if (link_ == 0) return std::min(call_directors(now), recall_map(now));
+  if (link_ == 0) return std::min(calls_.poll(now, link_ != 0), recall_map(now));
   const Time deadline = last_heard_ + control::kSilenceLimit;
   if (now >= deadline) {
     // If this process was the one that stalled, the director has nothing to answer yet.
     control::ToDirector last_beat;
     if (joined_) send(last_beat);
     lose_director();
-    return std::min(call_directors(now), last_heard_ + control::kLongestWait);
+    return std::min(calls_.poll(now, link_ != 0), last_heard_ + control::kLongestWait);
   }
 
   const std::uint64_t shards = source_.shards_reached ? source_.shards_reached(now) : 0;
@@ -302,7 +279,7 @@ Time Member::recall_map(Time now) {
   (map.nodes[config_.self.name] = config_.self).draining = draining();
   router_.replace(std::move(map));
   choose_stream_servers();
-  keep_even_reserve();
+  limits_.keep_even_reserve(router_.edges().size(), config_.reserve_nodes);
   ++revision_;
   return kNever;
 }
@@ -331,35 +308,10 @@ void Member::remember(Time now) {
   if (memory != config_.memory) config_.remember(config_.memory = std::move(memory));
 }
 
-// It calls all of them at once and then waits. Hanging up on a slow director to try the next would
-// bury an overloaded one under calls whose callers have gone.
-Time Member::call_directors(Time now) {
-  Time next = kNever;
-  for (std::size_t index = 0; index < calls_.size(); ++index) {
-    if (link_ != 0 && index == chosen_) continue;
-    Call& call = calls_[index];
-    if (now >= call.redial) {
-      if (call.link != 0) network_.close(call.link);
-      call = {network_.dial_node(config_.directors[index], *this),
-              now + random_between(random_, control::kLongestWait / 2, control::kLongestWait)};
-    }
-    next = std::min(next, call.redial);
-  }
-  return next;
-}
-
-void Member::hang_up_calls() {
-  for (Call& call : calls_) {
-    if (call.link != 0) network_.close(call.link);
-    call = {};
-  }
-}
-
 void Member::choose(Time now, LinkId link) {
   if (link_ != 0) network_.close(link_);
-  chosen_ = std::ranges::find(calls_, link, &Call::link) - calls_.begin();
-  link_ = std::exchange(calls_.at(chosen_).link, 0);
-  hang_up_calls();
+  link_ = link;
+  calls_.choose(link);
   last_heard_ = now;
   next_beat_ = now + control::kBeatInterval;
   beats_ = 0;
@@ -375,42 +327,19 @@ void Member::choose(Time now, LinkId link) {
   send(message);
 }
 
-Duration Member::redial_delay() { return random_between(random_, kShortestRedial, kLongestRedial); }
-
 void Member::lose_director() {
   if (!std::exchange(joined_, false)) return;
   spdlog::warn("{} lost director {}; carrying on with the last map", config_.self.name, director_);
   stranded_ = taken_out_ = false;  // Nobody would say when it ends.
   // The last level may have been a passing low.
-  keep_even_reserve();
+  limits_.keep_even_reserve(router_.edges().size(), config_.reserve_nodes);
   ++revision_;
-}
-
-// After a stall or a cut, the load that its level allowed for has gone to other nodes, and has
-// taken their part of the reserve. This stands in for the director's next word, for as long as that
-// can take. Without one, nothing would ever say that this load has ended.
-void Member::forfeit_zone_level(Time now) {
-  if (granted_level_.share >= 1) return;
-  zone_level_.share = std::clamp(granted_level_.share - reported_share_, 0.0, zone_level_.share);
-  forfeit_ends_ = now + control::kLongestWait;
-}
-
-void Member::set_zone_level(ZoneLevel level) {
-  zone_level_ = granted_level_ = level;
-  forfeit_ends_ = kNever;
-}
-
-void Member::keep_even_reserve() {
-  newcomer_level_ = convoy::newcomer_level(
-      std::vector<Holding>(router_.edges().size(), {.room = 1}), config_.reserve_nodes);
 }
 
 void Member::give_up_link(Time now, Duration pause) {
   lose_director();
   network_.close(std::exchange(link_, 0));
-  for (Call& call : calls_) {
-    if (call.link == 0) call.redial = now + pause + redial_delay();
-  }
+  calls_.wait_until(now + pause);
 }
 
 void Member::send(control::ToDirector& message) {
@@ -437,17 +366,10 @@ void Member::send(control::ToDirector& message) {
 control::Report Member::make_report(Time now) {
   NodeLoad load = source_.load ? source_.load(now) : NodeLoad{};
   if (config_.machine) load.use = config_.machine(now);
-  reported_share_ = load.booked_share();
+  limits_.note_reported(load.booked_share());
   const auto streams = source_.streams ? source_.streams(now) : std::vector<StreamSample>{};
   control::Report report = control::encode(summarise_load(cluster_clock(now), load, streams));
-  idle_ = load.used == 0 && !load.strained;
-  note_stall(load.last_stall);
-  report.set_stall_ms(std::min<Duration>(std::exchange(unreported_stall_, {}), 1h) / 1ms);
-  const Silence& silence = load.last_silence;
-  if (std::exchange(silence_reported_, silence.began) != silence.began) {
-    report.set_silence_ms(std::min<Duration>(silence.ended - silence.began, 1h) / 1ms);
-    report.set_silence_extent(static_cast<std::uint32_t>(silence.extent));
-  }
+  stalls_.add_to(report, load);
   add_watched(report, watched_, streams);
   if (report.watched_size() > 0) report.set_watched_at_us(cluster_clock(now).count());
   return report;
@@ -455,7 +377,7 @@ control::Report Member::make_report(Time now) {
 
 void Member::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
   if (link != link_) return choose(now, link);
-  hang_up_calls();
+  calls_.hang_up();
   last_heard_ = now;
   control::ToMember parsed;
   if (parsed.ParseFromArray(message.data(), static_cast<int>(message.size())) &&
@@ -470,8 +392,7 @@ void Member::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
 
 void Member::on_close(Time now, LinkId link) {
   if (link == link_) return give_up_link(now);
-  const auto call = std::ranges::find(calls_, link, &Call::link);
-  if (call != calls_.end()) *call = {.redial = now + redial_delay()};
+  calls_.on_close(now, link);
 }
 
 bool Member::follow(Time now, const control::ToMember& message) {
@@ -523,18 +444,11 @@ void Member::take_standing(Time now, const control::Standing& standing) {
   turned_away_ = false;
   stranded_ = standing.stranded();
   taken_out_ = standing.taken_out();
-  network_fails_ = standing.network_fails();
   drain_ordered_ = standing.drain_ordered();
   order_version_ = standing.order_version();
   surplus_ = standing.surplus();
   crowded_from_ = standing.crowded_from();
-  newcomer_level_ = 1 - standing.reserve_share();
-  set_zone_level(
-      {1 - standing.zone_reserve_share(), now - promise::kRecovery - control::kBeatInterval});
-  if (standing.has_allowance()) {
-    allowance_ = {standing.allowance().newcomers(), standing.allowance().tight(),
-                  now + Allowance::kLasts};
-  }
+  limits_.follow(now, standing);
   if (!std::exchange(joined_, true)) {
     spdlog::info("{} joined director {}", config_.self.name, director_);
   }

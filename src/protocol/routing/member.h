@@ -8,12 +8,15 @@
 #include "base/core/random.h"
 #include "protocol/routing/claim_exchange.h"
 #include "protocol/routing/condition.h"
+#include "protocol/routing/director_calls.h"
 #include "protocol/routing/edge_directory.h"
 #include "protocol/routing/edition_exchange.h"
 #include "protocol/routing/edition_inquiry.h"
 #include "protocol/routing/load_report.h"
 #include "protocol/routing/member_memory.h"
+#include "protocol/routing/newcomer_limits.h"
 #include "protocol/routing/router.h"
+#include "protocol/routing/stall_watch.h"
 #include "protocol/routing/witnesses.h"
 
 namespace convoy {
@@ -122,11 +125,11 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   }
   std::optional<Address> spare_edge(std::uint64_t hash) const override;
   bool others_have_room() const override;
-  double newcomer_level() const override { return newcomer_level_; }
+  double newcomer_level() const override { return limits_.level(); }
   double reserve_nodes() const override { return config_.reserve_nodes; }
-  ZoneLevel zone_level() const override { return zone_level_; }
-  Allowance allowance(Time now) const override { return allowance_.at(now); }
-  bool network_fails() const override { return joined_ && network_fails_; }
+  ZoneLevel zone_level() const override { return limits_.zone_level(); }
+  Allowance allowance(Time now) const override { return limits_.allowance(now); }
+  bool network_fails() const override { return limits_.network_fails(); }
   Duration cluster_clock(Time now) const override { return now.time_since_epoch() + clock_offset_; }
   bool knows_clock() const override { return !director_.empty(); }
 
@@ -135,12 +138,6 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   void on_close(Time now, LinkId link) override;
 
  private:
-  // A call to one director, while none is heard.
-  struct Call {
-    LinkId link = 0;
-    Time redial{};
-  };
-
   struct Questions final : LinkHandler {
     explicit Questions(Member& asked) : member(asked) {}
     void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
@@ -151,22 +148,14 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
 
   bool has_refuge() const;
   bool drain_ordered() const { return drain_ordered_.value_or(config_.memory.drain_ordered); }
-  Time watch_for_stalls(Time now);
-  void note_stall(const Stall& stall);
   Time consult_witnesses(Time now);
   Time tend_link(Time now);
   Time learn_without_director(Time now);
   Time recall_map(Time now);
   void remember(Time now);
-  Time call_directors(Time now);
-  void hang_up_calls();
   void choose(Time now, LinkId link);
   void lose_director();
-  void forfeit_zone_level(Time now);
-  void set_zone_level(ZoneLevel level);
-  void keep_even_reserve();
   void give_up_link(Time now, Duration pause = {});
-  Duration redial_delay();
   void send(control::ToDirector& message);
   control::Report make_report(Time now);
   bool follow(Time now, const control::ToMember& message);
@@ -191,12 +180,8 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   std::vector<LectureId> watched_;
   NodeName director_;
   Duration clock_offset_;
-  double newcomer_level_ = 1;
-  ZoneLevel granted_level_;
-  ZoneLevel zone_level_;  // That, less any forfeit.
-  Time forfeit_ends_ = kNever;
-  Allowance allowance_;
-  double reported_share_ = 0;  // Of its room.
+  NewcomerLimits limits_;
+  StallWatch stalls_{config_.self.role};
   std::uint32_t crowded_from_ = 0;
   std::uint32_t surplus_ = 0;
   std::uint64_t revision_ = 1;
@@ -204,18 +189,10 @@ class Member : public Actor, public LinkHandler, public EdgeDirectory {
   bool leaving_ = false;
   bool stranded_ = false;
   bool taken_out_ = false;
-  bool network_fails_ = false;
-  bool idle_ = true;  // At its last report.
-  Time last_poll_ = kNever;
-  Time wary_until_ = Time::min();
-  Time stalls_noted_until_ = Time::min();
-  Duration unreported_stall_{};
-  Time silence_reported_ = Time::min();  // When the last one began.
   bool turned_away_ = false;
   bool joined_ = false;
-  std::vector<Call> calls_;  // One for each of config_.directors.
-  LinkId link_ = 0;          // To the chosen director,
-  std::size_t chosen_ = 0;   // who has this index.
+  DirectorCalls calls_{network_, config_.directors, *this, random_};
+  LinkId link_ = 0;  // To the chosen director.
   std::uint64_t beats_ = 0;
   Time poll_due_ = kNever;
   Time first_poll_ = kNever;
