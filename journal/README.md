@@ -70,7 +70,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Standbys](standbys.md) | A connection to the successor in calm times beats one that is begun at the first doubt |
 | [Dialling](dialling.md) | One rule for whom a player dials and when, so that no stampede feeds itself |
 | [Crowds](crowds.md) | Proxies and an edge at ten times their limit, an outage of everything, and a victim's cost |
-| [Sick nodes](sick-nodes.md) | One score for each node, from its own stalls and crashes |
+| [Sick nodes](sick-nodes.md) | One score for each node, from its own stalls, crashes and held packets |
+| [A machine's budget](machine-budget.md) | The director counts the newcomers that fit on cores which nodes share |
 
 ## Zones and many nodes
 

@@ -5,7 +5,7 @@ and to have under 5% of its audience hurt after 20 s. [The manual](../docs/sick-
 
 ## What to go by
 
-Only the last of these was built.
+The last of these was built first. [TCP's figures](#a-network-that-holds-packets) now cover what it misses.
 
 | Evidence | For | Against |
 |---|---|---|
@@ -36,7 +36,21 @@ Its log was not kept. A node that is short of processor time now counts as suspe
 
 One thing could not be. A drain offers only streams that have been steady for 5 s, and each stall unsettles them all. A sick edge's streams do not wait.
 
-## One budget for a machine
+## A network that holds packets
 
-It is not built. A first version, whose code was lost unreleased, let the nodes of one machine share one budget of processor time. It refused students from about 70% of the cores, and from 55% while an edge was frozen or restarting.
-Its changes to shedding also made simulated collapsed links settle worse. A next attempt should test those cases first.
+This broke every night on separate machines, while the processes ran on time. TCP's figures were chosen over players' reports. An edge already reads them for 64 viewers every 25 ms, no stream server's delay is in them,
+and they survive a stall so long that the players leave.
+
+A silence of most connections is one stall in the same score. The bare probe's record of one such night, with 20 edges and 20 machines of players, was put through that rule on paper:
+
+| Players' machines that must be held at once | 3 | 7 | **11** | 15 |
+|---|---|---|---|---|
+| Edges that reach the mark | 10 | 10 | **8** | 7 |
+
+The other ten edges had at most three such stalls in the whole night. So "most" loses little, and one players' machine, which had a quarter of all stalls, counts for nothing.
+
+A class can be most of one edge's viewers, so a silence is counted in lectures. A campus with many lectures is on every edge of its zone, so those are the witnesses.
+
+On real processes, the packets between one of three edges and its 640 viewers were dropped for 450 to 700 ms about every 3 s. It was named after 8.3 s, and nobody lost the rate after 20 s.
+
+A sick edge used to count as dead in the reserve, so taking out one of three refused newcomers from half full. It is let back when the others are full, so it now counts as a part of the reserve.
