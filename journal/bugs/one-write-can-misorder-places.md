@@ -11,4 +11,4 @@ Two saves that cross may go either way too.
 **The edge's clock.** Until it had heard the replicas' clocks, an edge dated saves and gave stamps by its own. One that was an hour fast beat later saves, and passed erasures.
 It now gives no stamp until then, notes when a save came by its steady clock, and dates it when it writes. A replica is asked for its clock before anything else, and tells it while it catches up too.
 
-**Tests.** `Ownership.NoOutageLosesAPlace` allows a wrong order in 2% of its races. Half of their edges have a clock that is an hour wrong, and about 30% of the races used to be excused for that. None is now.
+**Tests.** `Ownership.AnEdgeThatHasJustStartedDatesNoSaveByItsOwnClock` fails if the edge goes by its own clock. `Ownership.NoOutageLosesAPlace` allows a wrong order in 2% of its races. Half of their edges have a clock that is an hour wrong, and about 30% of the races used to be excused for that. None is now.

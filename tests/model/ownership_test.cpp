@@ -126,6 +126,23 @@ class Race {
     EXPECT_EQ(ledger_.counts().writes, ledger_.counts().sent);
   }
 
+  // The save comes before its edge has heard any replica.
+  void expect_the_stores_date_from_a_new_edge(Duration clock_error) {
+    run_until([&] { return all_serve(); });
+    Site& site = sites_.front();
+    site.clock_error = clock_error;
+    const Address& edge = site.host.address();
+    for (const Address& replica : kReplicas) hold_back(edge, replica, world_.now() + 400ms);
+    site.restart(random_());
+    const WallTime pressed = true_time(world_);
+    devices_[0].start(edge, /*reloaded=*/false, /*continues=*/false);
+    devices_[0].save(1);
+    ASSERT_TRUE(run_until([&] { return devices_[0].saved_first() == 1; }));
+    const Place row = read_record(site).value().rows.at(0);
+    for (const WallTime date : {row.time, row.rank, row.generation})
+      EXPECT_NEAR(date, pressed, 100ms / 1us);
+  }
+
  private:
   bool chance(std::uint64_t one_in) { return random_below(random_, one_in) == 0; }
   template <typename Item>
@@ -297,12 +314,16 @@ class Race {
   }
 
   std::optional<Frame> read(Site& site) {
+    return read_record(site).value_or(PositionRecord()).place();
+  }
+
+  std::optional<PositionRecord> read_record(Site& site) {
     std::optional<PositionStore::Result> answer;
     site.host.post({}, [&](Time now) {
       site.read(now, kModelKey, now + 10s, [&](Time, const auto& result) { answer = result; });
     });
     run_until([&] { return answer.has_value(); });
-    return answer.value().place();
+    return answer.value().record;
   }
 
   std::uint32_t seed_;
@@ -408,6 +429,11 @@ TEST_F(Ownership, EachPlantedBugIsCaught) {
     EXPECT_THAT(found.problems, has_symptom);
     fmt::print("'{}' after {} races\n", symptom, seed);
   }
+}
+
+TEST_F(Ownership, AnEdgeThatHasJustStartedDatesNoSaveByItsOwnClock) {
+  for (const Duration error : {1h, -1h})
+    Race(1, {.devices = 1}).expect_the_stores_date_from_a_new_edge(error);
 }
 
 TEST_F(Ownership, TwoDevicesThatStartTogetherAreBothSavedInAFewRoundTrips) {
