@@ -135,6 +135,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Ingest's checks](ingest-checks.md) | FFmpeg converts, and the result is compared with the input |
 | [Cuts and zeros](ingest-framing.md) | A container's own parts show them. A search for zeros raised false alarms |
 | [Key frames](key-frames.md) | One every 2 s, with a lead-in for starts between them |
+| [Publishing in pieces](publishing-in-pieces.md) | Pieces of 20 s, proved at their seams and shared by studios. Quicker presets cost too many bytes |
 | [Renditions](renditions.md) | Up to four sizes, each stored only if it earns its streams |
 | [Edits, lists and search](catalogue.md) | Files never change, the description names them, and samples of its bytes identify a recording |
 | [A bucket and a cache](bucket-and-cache.md) | Chunks of 512 KiB, fetched with libcurl. Listing the bucket at each change is **replaced** by [a log](bucket-changes.md) |

@@ -6,14 +6,16 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "adapters/media/in_parallel.h"
+
 namespace convoy::media {
 namespace {
 
 // Time to read a slide. In a short recording, a tenth of its length.
 constexpr double kMomentSeconds = 10;
 constexpr const char* kKeyFields =
-    "frame=width,height,sample_aspect_ratio,color_space,color_transfer,color_primaries:"
-    "frame_side_data=displaymatrix";
+    "frame=best_effort_timestamp_time,width,height,sample_aspect_ratio,color_space,color_transfer,"
+    "color_primaries:frame_side_data=displaymatrix";
 
 // Key frames in a row that are alike.
 struct Stretch {
@@ -25,31 +27,102 @@ struct Stretch {
 
 Arguments key_frames_only() { return {"-skip_frame", "nokey"}; }
 
-std::vector<Stretch> stretches_in(const Source& source) {
-  const Track& track = *source.picture;
-  std::vector<Stretch> stretches;
-  std::optional<Colours> first;
-  const auto take = [&](const nlohmann::json& frame) {
-    Look look = look_of(frame, track.look.orientation);
-    // A container may know more of the colours at its beginning than the pictures do.
-    if (!first) first = look.colours;
-    if (look.colours == first) look.colours = track.look.colours;
-    const Size size = shown_size(frame, look.orientation);
-    if (stretches.empty() || stretches.back().size != size || stretches.back().look != look) {
-      stretches.push_back({size, std::move(look)});
-    }
-    ++stretches.back().keys;
-  };
-  Arguments arguments = key_frames_only();
-  append(arguments, {"-threads", std::to_string(source.threads), "-select_streams",
-                     std::to_string(track.stream), "-of", "json", "-show_entries", kKeyFields});
-  // One frame at a time, as every picture of a day may be a key frame.
+void extend(std::vector<Stretch>& stretches, Stretch more) {
+  if (stretches.empty() || stretches.back().size != more.size ||
+      stretches.back().look != more.look) {
+    stretches.push_back(std::move(more));
+  } else {
+    stretches.back().keys += more.keys;
+  }
+}
+
+Stretch stretch_of(const nlohmann::json& frame, const Track& track) {
+  Look look = look_of(frame, track.look.orientation);
+  const Size size = shown_size(frame, look.orientation);
+  return {size, std::move(look), 1};
+}
+
+// One at a time, as every picture of a day may be a key frame.
+void for_each_key(const Source& source, Arguments arguments,
+                  const std::function<void(const nlohmann::json&)>& take) {
+  append(arguments, key_frames_only());
+  append(arguments, {"-select_streams", std::to_string(source.picture->stream), "-of", "json",
+                     "-show_entries", kKeyFields});
   std::string frame;
   ffprobe(source.file, arguments, [&](std::string_view line) {
     if (line == "        {") frame.clear();
     if (line.starts_with("        }")) take(nlohmann::json::parse(frame + '}'));
     frame += line;
   });
+}
+
+struct PartRead {
+  std::vector<Stretch> stretches;
+  // Its first key frame and the next part's, with all their fields.
+  std::string first;
+  std::string next;
+  bool timed = true;
+};
+
+PartRead read_part(const Source& source, Span part) {
+  constexpr double kRoundingSeconds = 0.002;
+  const double origin = source.start_seconds;
+  const std::string from = part.begin == 0 ? "" : fmt::format("{:.6f}", origin + part.begin);
+  PartRead read;
+  const auto take = [&](const nlohmann::json& frame) {
+    const auto time = number_after(frame.value("best_effort_timestamp_time", ""), "");
+    read.timed &= time.has_value();
+    const double seconds = time.value_or(0) - origin + kRoundingSeconds;
+    if (!read.next.empty() || (part.begin != 0 && seconds < part.begin)) return;
+    if (seconds >= part.end) {
+      read.next = frame.dump();
+      return;
+    }
+    if (read.first.empty()) read.first = frame.dump();
+    extend(read.stretches, stretch_of(frame, *source.picture));
+  };
+  for_each_key(source, {"-read_intervals", fmt::format("{}%{:.6f}", from, origin + part.end + 1)},
+               take);
+  return read;
+}
+
+// A decoder's threads do not share key frames that are far apart, but processes can. Nothing unless
+// all neighbours agree on the key frame between them.
+std::optional<std::vector<Stretch>> read_side_by_side(const Source& source) try {
+  const Spans parts = source.parts();
+  if (parts.size() == 1 || source.processes() == 1) return std::nullopt;
+  std::vector<PartRead> read(parts.size());
+  in_parallel(
+      parts.size(), [&](std::size_t part) { read[part] = read_part(source, parts[part]); },
+      source.processes());
+  std::vector<Stretch> stretches;
+  for (std::size_t part = 0; part < read.size(); ++part) {
+    if (!read[part].timed || read[part].first.empty() ||
+        (part != 0 && read[part].first != read[part - 1].next))
+      return std::nullopt;
+    for (Stretch& stretch : read[part].stretches) extend(stretches, std::move(stretch));
+  }
+  return stretches;
+} catch (const std::runtime_error&) {
+  return std::nullopt;  // It may be for beginning in the middle.
+}
+
+std::vector<Stretch> stretches_in(const Source& source) {
+  const Track& track = *source.picture;
+  std::vector<Stretch> found;
+  if (auto in_parts = read_side_by_side(source)) {
+    found = std::move(*in_parts);
+  } else {
+    for_each_key(source, {"-threads", std::to_string(source.threads)},
+                 [&](const nlohmann::json& frame) { extend(found, stretch_of(frame, track)); });
+  }
+  std::vector<Stretch> stretches;
+  for (Stretch stretch : found) {
+    // A container may know more of the colours at its beginning than the pictures do.
+    if (stretch.look.colours == found.front().look.colours)
+      stretch.look.colours = track.look.colours;
+    extend(stretches, std::move(stretch));
+  }
   return stretches;
 }
 

@@ -155,8 +155,35 @@ TEST_F(PiecesTest, EachPieceFollowsAChangeOfSizeAndColours) {
   expect_as_whole(make("a.mp4", "-r 25 -i " + (scratch / "parts.h264").string() + " -c copy"), 2);
 }
 
+TEST_F(PiecesTest, ASurveyInPartsFindsEachChangeAtItsTime) {
+  const auto part = [&](int seconds, const std::string& options) {
+    return read_file(make("part.h264", counting("1", seconds) + options + " -bf 0 -g 2"));
+  };
+  const auto surveyed = [&](const std::string& parts) {
+    write_file(scratch / "parts.h264", parts);
+    const fs::path file =
+        make("a.mkv", "-c copy -output_ts_offset 5",
+             make("a.mp4", "-r 1 -i " + (scratch / "parts.h264").string() + " -c copy"));
+    Warnings warnings;
+    Source source = survey(file, {}, scratch, warnings, {2, kAmpleBytes});
+    EXPECT_THAT(source.parts(), SizeIs(3));
+    EXPECT_THAT(warnings, IsEmpty());
+    return source;
+  };
+  const std::string beginning = part(59, " -colorspace smpte170m") + part(4, " -colorspace bt709");
+  const Source source = surveyed(beginning + part(80, ",scale=48:32 -colorspace smpte170m"));
+  EXPECT_EQ(source.picture->shown, (Size{48, 32}));
+  ASSERT_THAT(source.looks, SizeIs(3));
+  EXPECT_EQ(source.looks[1].first.colours.matrix, "bt709");
+  EXPECT_EQ(source.looks[1].second.begin, 59);
+  EXPECT_EQ(source.looks[1].second.end, 63);
+  // Unmarked pictures keep the colours of those before them, which the last part has not seen.
+  EXPECT_THAT(surveyed(beginning + part(80, "")).looks, SizeIs(2));
+}
+
 TEST_F(PiecesTest, AFileWithFalseKeyFramesIsConvertedWhole) {
-  const fs::path file = make("a.mp4", "-f lavfi -i testsrc2=s=32x32:d=33 -c:v mpeg4 -g 600");
+  const fs::path file =
+      make("a.mp4", "-f lavfi -i testsrc2=s=32x32:d=33 -c:v mpeg4 -g 600 -threads 1");
   std::string bytes = read_file(file);
   // Without this table, the file says that every picture decodes alone.
   write_file(file, bytes.replace(bytes.rfind("stss"), 4, "free"));
@@ -169,7 +196,7 @@ TEST_F(PiecesTest, AFileWithFalseKeyFramesIsConvertedWhole) {
 }
 
 TEST_F(PiecesTest, DamageIsReportedAsForTheWhole) {
-  const fs::path file = make("a.mp4", "-f lavfi -i testsrc2=s=32x32:d=33 -g 25 -bf 0");
+  const fs::path file = make("a.mp4", "-f lavfi -i testsrc2=s=32x32:d=33 -g 25 -bf 0 -threads 1");
   std::string bytes = read_file(file);
   write_file(file, bytes.replace(bytes.rfind("moov") * 3 / 4, 3000, 3000, '\xFF'));
   EXPECT_THAT(expect_as_whole(file, 1).warnings, SizeIs(1));

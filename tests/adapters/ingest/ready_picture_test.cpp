@@ -7,7 +7,7 @@ namespace convoy::media {
 namespace {
 
 constexpr const char* kOwnSettings =
-    "-f lavfi -i testsrc2=s=160x90:r=25:d=3 -preset veryfast -x264-params "
+    "-f lavfi -i testsrc2=s=160x90:r=25:d=3 -threads 1 -preset veryfast -x264-params "
     "keyint=50:min-keyint=50:scenecut=0:bframes=0:repeat-headers=1:crf=24:vbv-maxrate=1280:"
     "vbv-bufsize=1280:colorprim=bt709:transfer=bt709:colormatrix=smpte170m";
 
@@ -58,7 +58,7 @@ TEST_F(ReadyPictureTest, ADamagedOneIsEncodedAgain) {
   std::string bytes = read_file(file);
   write_file(file, bytes.replace(bytes.find("x264 - core") + 1500, 200, 200, '\x55'));
   ASSERT_TRUE(is_ready(file));
-  const Ingested result = ingest(folder, {.file = file});
+  const Ingested result = ingest(folder, {.file = file, .threads = 1});
   EXPECT_THAT(result.warnings, ::testing::ElementsAre(HasSubstr("damaged")));
   EXPECT_EQ(decode_pictures(result.lecture).size(), 4 * 75);
 }

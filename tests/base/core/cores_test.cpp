@@ -26,6 +26,9 @@ TEST(CoresTest, TheTightestQuotaAboveTheProcessCounts) {
   write_file(top / "cpu.max", "50000 100000\n");
   EXPECT_EQ(quota_of_cores(root), 0.5);
   EXPECT_EQ(usable_cores(root), 1);
+  write_file(top / "memory.max", "max\n");
+  write_file(top / "system.slice/memory.max", "1048576\n");
+  EXPECT_EQ(usable_memory_bytes(root), 1 << 20);
   fs::remove_all(root);
 }
 
