@@ -33,10 +33,10 @@ Frame Memories::advance(Time now, StreamId stream, Frame end) {
     tap.next = std::min(claimed > first ? claimed : first - first % kRun + kRun, end);
     if (claimed > first) {
       from_memory += tap.next - first;
-      tap.cursor.pass(now, tap.next);
     } else {
       tap.cursor.offer(now, first, tap.next, tap.frame_bytes);
     }
+    tap.cursor.pass(now, tap.next - std::min(tap.lead, tap.next));
   }
   tap.cursor.claim(tap.next, static_cast<double>(tap.next) - tap.lead);
   return from_memory;

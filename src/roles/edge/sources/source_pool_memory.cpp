@@ -57,7 +57,9 @@ void SourcePool::feed(Time now, StreamId stream, Source& source) {
   const double due = source.position(now) + frames_in(kLead + kFeeding, source.request.group.speed);
   feed_until(now, stream, source,
              static_cast<Frame>(std::clamp<double>(std::ceil(due), source.next, source.lacks())));
-  source.memory->pass(now, source.next);
+  // The stream itself holds each frame until the next is due.
+  source.memory->pass(
+      now, static_cast<Frame>(std::clamp<double>(source.position(now) - 1, 0, source.next)));
   plan_feeding(stream, source);
 }
 
