@@ -13,7 +13,9 @@ constexpr Frame kBlock = FrameMemory::kBlockFrames;
 constexpr std::uint8_t kInUse = 0;
 constexpr float kRanksForADoubling = 11;
 // Each block is ranked anew once in so many rounds, besides when it is passed or is next to go.
-constexpr std::uint32_t kRoundsForASweep = 8;
+// A large memory takes more rounds, so that none holds the edge up for more than milliseconds.
+constexpr std::size_t kLeastRoundsForASweep = 8;
+constexpr std::size_t kMostBlocksInARound = 20'000;
 constexpr Duration kDemandFades = 1h;
 // 1.5 Mbit/s, so that a trace with small frames says what one with video would.
 constexpr std::uint64_t kSyntheticFrameCharge = 7500;
@@ -155,9 +157,12 @@ void FrameMemory::end_round(Time now) {
   const double seconds = to_seconds(rounds_++ == 0 ? kRound : std::max(now - last_round_, 1us));
   last_round_ = now;
   seconds_known_ = seconds_known_ * std::exp(-seconds / to_seconds(kDemandFades)) + seconds;
+  std::size_t blocks = 0;
+  for (const auto& ranked : ranks_) blocks += ranked.size();
+  const std::size_t sweep = std::max(kLeastRoundsForASweep, blocks / kMostBlocksInARound);
   for (auto& [key, video] : videos_) {
     video->forecast.end_round(seconds / seconds_known_);
-    if ((video->number + rounds_) % kRoundsForASweep != 0) continue;
+    if ((video->number + rounds_) % sweep != 0) continue;
     for (auto& [first, block] : video->blocks) file(*block, rank_of(now, *video, first));
   }
   for (const auto& [video, first] : fresh_) {

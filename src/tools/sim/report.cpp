@@ -27,7 +27,7 @@ std::vector<Line> lines_of(const Figures& figures, Duration span) {
        ratio(t[kStreamSeconds], playing)},
       {"floor_per_playing_viewer", "  the floor for any planner", true,
        ratio(figures.floor_stream_seconds, playing)},
-      {"origin_streams_per_playing_viewer", "  less those fed from edges' memory", true,
+      {"origin_streams_per_playing_viewer", "Origin streams per playing viewer", true,
        ratio(t[kStreamSeconds] - t[kMemorySeconds], playing)},
       {"last_hop_per_playing_viewer", "Last hop per playing viewer", true,
        ratio(t[kLastHopSeconds], playing)},
@@ -145,7 +145,9 @@ std::string to_table(const Report& report, const Options& options) {
     add_total("  refusals", whole[kRefusals], 0);
     add_total("  the fullest edge over the mean", report.fullest_edge_over_mean, 2);
   }
-  return table + "\nStreams leave the stream servers. The last hop is from the edges to viewers.\n";
+  return table +
+         "\nStreams go from stream servers to edges. Origin streams leave out those that an edge "
+         "feeds\nfrom its memory. The last hop is from the edges to viewers.\n";
 }
 
 Json to_json(const ClusterNeeds& needs) {
