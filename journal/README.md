@@ -159,6 +159,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Edge threads](edge-threads.md) | One deciding thread and several socket threads, on two to four cores |
 | [TLS handshakes](tls-handshakes.md) | X25519 first, on threads that give way. No resumption across edges, as browsers would not use it |
 | [First frames](first-frames.md) | Where their time goes at full size, and a successor that did not read |
+| [Less work for a message](less-work-for-a-message.md) | Memory is fetched while the cipher works, and a busy loop looks at its sockets itself. Longer turns gained nothing |
 | [Stored video](stored-video.md) | Frames pass by reference, in long runs, with few wake-ups |
 | [Greetings](greetings.md) | No other TLS library pays. An overloaded edge greets the newest first |
 | [Resting servers](resting-servers.md) | A stream server with little to send works every 120 ms |

@@ -78,6 +78,15 @@ An edge holds each frame for over half a second, so it decrypts into cold memory
 22.5 is 8 GB/s, which is probably what one core of this machine can move. Earlier trials had fetched a whole message at once, which only moves the wait.
 Two clusters then ran side by side on three cores each, with 3,000 viewers: the edge went from 194.5 to 176.2, the stream servers from 89.1 to 87.7, and the players from 157 to 158.
 
+One round of `benchmarks/video/run.py` then ran in turn, on four cores in place of its six, beside a test suite. No run had a refusal or violation.
+
+| | Edge | Stream servers | Both | Of nginx with a cache, 396 | First frame at the median and p99.9, ms |
+|---|---|---|---|---|---|
+| `56bba868` | 187 | 88 | 275 | 0.69 | 25, 108 |
+| With all of the above, fewer beats, and players' turns of 4 ms | 167 | 87 | 254 | **0.64** | 31, 155 |
+
+**The aim of 0.4 is missed.** nginx is cheaper on this machine than on the EPYC, where the unchanged code had 0.5. We did not trace the later first frames, which the pair above does not show.
+
 ## Sealed media: not built
 
 A stream server's 88 are now: copying from the page cache and finding its pages 30, the cipher 13, the checksum 4, and the socket's fresh pages and copy 10.
