@@ -14,7 +14,8 @@ constexpr Duration kCheckEvery = 1s;
 }  // namespace
 
 void StreamServer::spare(Stream& stream, Frame until) {
-  Standby& standby = stream.standby ? *stream.standby : stream.standby.emplace();
+  if (!stream.standby) stream.standby = Standby{};
+  Standby& standby = *stream.standby;
   if (until <= standby.until) return;
   standby.until = std::min(until, stream.end);
   if (standby.begun) stream.reader = nullptr;
