@@ -12,6 +12,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Two tiers](two-tiers.md) | Edges that only copy stand between stream servers and viewers, so that a merge saves real bytes |
 | [The edge's schedule](edge-schedule.md) | The edge times every frame, and a merge, a recovery and a handover all seat a waiter |
 | [Multicast](multicast.md) | A second way to deliver the same stream, signed by a hash tree. It saves bytes, and little processor time |
+| [Memory at the edge](edge-memory.md) | An edge may keep frames, and evicts by next use. The stream's server stands by, so it saves bytes and no slots |
 
 ## Merging
 

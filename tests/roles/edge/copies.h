@@ -58,7 +58,7 @@ class BadCopies : public EdgeBench {
     servers.clear();
   }
 
-  void start_with(int count, EdgeSettings settings = {}, std::uint32_t slots = 100) {
+  void start_with(int count, const EdgeSettings& settings = {}, std::uint32_t slots = 100) {
     for (int i = 0; i < count; ++i) {
       const std::string name = "stream" + std::to_string(i);
       Host& host = world.host(name);
