@@ -251,7 +251,8 @@ TEST_F(OneStudent, ALinkThatDropsEverythingWithoutClosingIsReplaced) {
   Node& edge = cluster.busiest_edge();
   cluster.cut("client0", edge.name(), edge);
   cluster.cut(edge.name(), "client0", edge);
-  simulation.run_until(3s);
+  // Its last message may have had 470 ms of frames, after which it waits for 700 ms.
+  simulation.run_until(2s + 1170ms);
   EXPECT_EQ(dials.size(), 2);
   finish_with_no_harm_to(simulation, {audience});
   EXPECT_LT(simulation.verdict(audience).recovery.max, 1500ms);

@@ -43,7 +43,7 @@ std::vector<std::string> broken_after_a_successors_burst() {
 
 // It begins with the burst.
 constexpr const char* kTooSlow =
-    "^rate at 1[01]\\.[0-9]+ s: -[5-7]\\.[0-9]+% from nominal at the socket";
+    "^rate at 1[01]\\.[0-9]+ s: -[5-8]\\.[0-9]+% from nominal at the socket";
 
 TEST(Coincidences, ABurstFromASuccessorOverfillsNoWindowAtTheNextEdge) {
   EXPECT_THAT(broken_after_a_successors_burst(),

@@ -144,7 +144,7 @@ class MulticastWithStalls : public Multicast {
     EXPECT_THAT(simulation_.broken_invariants(), ::testing::IsEmpty());
     std::size_t broken = 0;
     for (std::size_t audience = 0; audience < kMachines; ++audience)
-      broken += expect_only(simulation_, audience, {"from nominal at the socket"}, kLoss + 2s);
+      broken += expect_only(simulation_, audience, {"from nominal"}, kLoss + 2s);
     return broken;
   }
 };

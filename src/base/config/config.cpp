@@ -107,7 +107,7 @@ void for_each_setting(auto& config, auto&& setting) {
   setting("edge", "threads", config.edge.threads, Range{1, 256});
   setting("edge", "policy", config.edge.policy, any_text);
   setting("edge", "steering_percent", config.edge.steering_percent, Range{0.1, 5});
-  setting("edge", "send_ahead_ms", config.edge.send_ahead_ms, Range{0, 330});
+  setting("edge", "send_ahead_ms", config.edge.send_ahead_ms, Range{0, 440});
   setting("edge", "memory_gib", config.edge.memory_gib, Range{0, 4096});
   setting("multicast", "networks", config.multicast.networks, any_text);
   setting("multicast", "groups", config.multicast.groups, any_text);

@@ -7,20 +7,14 @@
 namespace convoy::planner {
 namespace {
 
-// A lone viewer's lead on a slow stream, in seconds, where its neighbours are a second apart.
-constexpr double kSlowLead = 0.03;
-// More room than this many seconds, or this many times the chase, makes no difference.
-constexpr double kMostRoom = 10;
+// A lone viewer's lead, in seconds, with a second of room. A slow stream pays for its lead all the
+// time, and a fast one only once, when it turns slow.
+constexpr double kSlowLead = 0.02;
+constexpr double kFastLead = 0.12;
+// More room than this many times the chase makes no difference.
 constexpr double kMostRoomInChases = 5;
 // Among players that do not report, chasers gain so little that slowing does much of the work.
 constexpr Duration kLongestUnbrakedLead = 90ms;
-// A chaser from further back, in seconds, is not worth any messages.
-constexpr double kFarChaser = 30;
-// A fast stream pays for its lead only when it turns slow. So many seconds from its target, it has
-// use of pairs for longer than it would take to repay them, and a lone viewer of the longest lead.
-constexpr Duration kLeadOfAPair = 40ms;
-constexpr double kGapWorthPairs = 0.4;
-constexpr double kGapWorthLongestLead = 1;
 
 // The promise bounds streams / √viewers. An edge that holds only bands of a lecture cannot count
 // those, but the median gap times the viewers a stream goes as the inverse square of that ratio. It
@@ -55,44 +49,26 @@ void Batching::observe(Lineup& lineup) {
   ease_ = std::min(*median * viewers / lineup.size() / easy, 1.0);
 }
 
-// At full speed a message can grow by only one frame in each window. So the small messages of a
-// short chase would last for another minute, for all who share the stream, if that stays fast.
-bool Batching::earns_longest_lead(const Lineup& lineup, const Stream& chaser) const {
-  if (chaser.ahead == nullptr) return false;
-  const auto worth = [this](std::size_t viewers, double gap) {
-    return ease_ * ease_ * std::sqrt(viewers) * gap > kGapWorthLongestLead;
-  };
-  if (worth(chaser.viewers, lineup.gap_ahead(chaser))) return true;
-  if (ease_ < 1) return false;
-  if (chaser.lead > kLeadOfAPair) return true;
-  const Stream& target = *chaser.ahead;
-  if (target.ahead == nullptr || !lineup.can_catch(target, *target.ahead)) return false;
-  const double beyond = lineup.gap_ahead(target);
-  const bool will_wait =
-      chaser.behind != nullptr && lineup.gap_ahead(*chaser.behind) <= std::min(beyond, kFarChaser);
-  return !will_wait && worth(chaser.viewers + target.viewers, beyond);
-}
-
 // k frames a message cost k - 1 steps of speed and save viewers × (1 - 1/k) messages, so the best k
 // grows as the root of the viewers. Speed matters less where neighbours are far apart, as most
 // chases there are cut short by a pause or a seek.
 Duration Batching::lead(const Lineup& lineup, const Stream& stream) const {
-  // The policy's, as a hurry is over sooner than a long lead is repaid.
-  const Heading heading = stream.heading;
+  const auto worth = [this](double unit, std::size_t viewers, double room) {
+    return from_seconds(unit * ease_ * std::sqrt(viewers * std::max(room, 0.0)));
+  };
   const double ahead = stream.ahead != nullptr ? lineup.gap_ahead(stream) : 0;
   const double behind = stream.behind != nullptr ? lineup.gap_ahead(*stream.behind) : 0;
-  if (heading == Heading::kNominal || (heading == Heading::kSlow && behind > kFarChaser)) {
-    return kLongestLead;
+  // The policy's heading, as a hurry is over sooner than a long lead is repaid.
+  if (stream.heading == Heading::kSlow) {
+    const Duration lead =
+        worth(kSlowLead, stream.viewers, std::min(ahead + behind, kMostRoomInChases * behind));
+    if (stream.needs.frugal) return std::max(lead, kShortLead);
+    return stream.needs.unbraked ? std::min(lead, kLongestUnbrakedLead) : lead;
   }
-  if (stream.needs.frugal) return heading == Heading::kSlow ? kShortLead : kLongestLead;
-  if (heading == Heading::kFast) {
-    if (earns_longest_lead(lineup, stream)) return kLongestLead;
-    return ahead > kGapWorthPairs ? kLeadOfAPair : 0us;
-  }
-  const double weight = ease_ * std::sqrt(stream.viewers);
-  const double room = std::min({ahead + behind, kMostRoomInChases * behind, kMostRoom});
-  return std::min(from_seconds(kSlowLead * weight * std::sqrt(std::max(room, 0.0))),
-                  stream.needs.unbraked ? kLongestUnbrakedLead : kShortLead);
+  if (stream.heading == Heading::kCruise || stream.needs.frugal) return kLongestLead;
+  // A chaser's short messages would go on splitting those of the stream that it joins.
+  return worth(kFastLead, stream.viewers + (stream.ahead != nullptr ? stream.ahead->viewers : 0),
+               ahead);
 }
 
 }  // namespace convoy::planner

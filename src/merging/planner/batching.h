@@ -13,8 +13,6 @@ class Batching {
   Duration lead(const Lineup& lineup, const Stream& stream) const;
 
  private:
-  bool earns_longest_lead(const Lineup& lineup, const Stream& chaser) const;
-
   double ease_ = 1;  // Less for a group that is near the promised fraction of streams.
   double recent_viewers_ = 0;
   Time measured_ = kNever;

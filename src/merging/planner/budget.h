@@ -18,11 +18,23 @@ struct Needs {
   bool operator==(const Needs&) const = default;
 };
 
-enum class Heading : std::int8_t { kSlow = -1, kNominal = 0, kFast = 1 };
+// A stream with no merge in sight cruises: it runs just fast enough for the longest messages, which
+// also builds its viewers a cushion.
+enum class Heading : std::int8_t { kSlow = -1, kCruise = 0, kFast = 1 };
 
 struct Course {
   double drift = 0;
   int batch = 1;  // Frames a message.
+};
+
+// What a stream's messages keep to, whatever its course.
+struct Margins {
+  // A frame is sent no sooner than this after the one that is a window's most frames before it.
+  Duration spacing = promise::kRateWindow + promise::kFastMargin;
+  Duration delay = promise::kCoveredDelay;
+  // A message that is this late makes the one a window later as late, for which there is room.
+  // With none, each message leaves when its first frame is due.
+  Duration longest_wait{};
 };
 
 // How the rate promise's allowance is spent at one speed. Drifts are fractions of nominal.
@@ -34,13 +46,9 @@ class Budget {
  public:
   Budget(const PlannerSettings& settings, SpeedPercent speed);
 
-  // The most frames that a window may hold.
-  Frame most_frames() const { return most_frames_; }
-  // A frame is sent no sooner than this after the one that is `most_frames` before it.
-  Duration spacing(const Needs& needs) const;
-  // The highest drift with `batch` frames a message. Messages start at multiples of `batch`, so one
-  // that divides `most_frames` costs nothing.
-  double fastest(const Needs& needs, int batch) const;
+  Margins margins(const Needs& needs) const;
+  // The highest drift.
+  double fastest(const Needs& needs) const;
   // The lowest drift with single frames, as a positive number.
   double slowest(const Needs& needs) const;
   // What the slow side has to share between slowing and sending ahead. `slowest` may be less.
@@ -48,6 +56,9 @@ class Budget {
   // The largest messages whose last frame leaves at most `lead` early, and the drift nearest to the
   // heading that keeps the slow side's margin with them. For the longest, that is above nominal.
   Course course(const Needs& needs, Heading heading, Duration lead = Duration::max()) const;
+  // For a stream outside its merge group. It pays for the messages that it may have sent,
+  // whatever it needs by now.
+  Course steady(const Needs& needs) const;
   // The lowest drift that keeps that margin after a frame has left so early.
   double least_drift(const Needs& needs, Duration lead) const;
   // How early the last frame of a message leaves.
@@ -55,9 +66,14 @@ class Budget {
 
  private:
   Duration delay(const Needs& needs) const;
+  Duration spacing(const Needs& needs) const;
+  Duration longest_lead(const Needs& needs) const;
+  int longest_batch(Duration lead) const;
+  double wanted_drift(const Needs& needs, Heading heading, int batch) const;
 
   double steering_limit_;
   Duration max_lead_;
+  Duration longest_burst_;
   Duration delay_;
   double frame_rate_;
   Frame most_frames_;

@@ -25,8 +25,8 @@ constexpr int kSight = 4;
 // as twice as far where the mean gap is this many seconds.
 constexpr double kGapThatHalvesLoneStreams = 67;
 // In seconds. Running slow drains buffers and is then heard, and it limits batching. So a chaser
-// from further back does the work alone.
-constexpr double kFarthestToWaitFor = 80;
+// from further back does the work alone, while the stream cruises.
+constexpr double kFarthestToWaitFor = 30;
 constexpr double kOutOfReach = std::numeric_limits<double>::infinity();
 
 // The streams on one side of a stream, nearest first, as far as each can meet the one before.
@@ -77,9 +77,9 @@ double distance_to_join(const Side& side) {
 Heading choose(const Lineup& lineup, const Stream& stream, double lone_doubt) {
   const Side ahead = look(lineup, stream, &Stream::ahead, lone_doubt);
   const Side behind = look(lineup, stream, &Stream::behind, lone_doubt);
-  if (ahead.count == 0 && behind.count == 0) return Heading::kNominal;
+  if (ahead.count == 0 && behind.count == 0) return Heading::kCruise;
   if (distance_to_join(ahead) <= distance_to_join(behind)) return Heading::kFast;
-  return behind.neighbours[0].gap <= kFarthestToWaitFor ? Heading::kSlow : Heading::kNominal;
+  return behind.neighbours[0].gap <= kFarthestToWaitFor ? Heading::kSlow : Heading::kCruise;
 }
 
 // An edge may hold only a few narrow bands of a lecture, with holes between them. Streams that are
@@ -139,7 +139,7 @@ void ConvoyPolicy::follow_local_tree(Stream& stream) {
   const int last = std::min(middle + kTreeFollowers, count - 1);
   for (int i = std::max(middle - kTreeFollowers, 0); i <= last; ++i) {
     const Heading way = pulls[i] > 0 ? Heading::kFast : Heading::kSlow;
-    lineup_.steer(*streams[i], pulls[i] == 0 ? Heading::kNominal : way);
+    lineup_.steer(*streams[i], pulls[i] == 0 ? Heading::kCruise : way);
   }
 }
 

@@ -62,9 +62,8 @@ bool is_unset_or_between(std::optional<double> value, double low, double high) {
 
 PlannerSettings for_video(PlannerSettings settings, double bytes_per_second) {
   constexpr double kInitialWindowBytes = 14'000;
-  settings.max_lead =
-      std::min(settings.max_lead,
-               std::max(kShortLead, from_seconds(kInitialWindowBytes / bytes_per_second)));
+  settings.longest_burst =
+      std::max(kShortLead, from_seconds(kInitialWindowBytes / bytes_per_second));
   return settings;
 }
 
@@ -80,7 +79,7 @@ void validate(const PlannerSettings& settings) {
   require(settings.steering_limit >= 0.001 && settings.steering_limit <= 0.05,
           "the steering limit must be between 0.1% and 5%");
   require(settings.max_lead >= 0ms && settings.max_lead <= kLongestLead,
-          "the lead must be between 0 and 330 ms");
+          "the lead must be between 0 and 440 ms");
   require(settings.delay >= 0ms && settings.delay <= 400ms,
           "the covered delay must be between 0 and 400 ms");
   require(is_unset_or_between(settings.tuning.period, 0.01, 3600),

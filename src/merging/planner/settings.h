@@ -14,8 +14,9 @@ struct PolicyTuning {
   std::optional<double> horizon;  // The longest chase that is planned.
 };
 
-// With this lead, messages are still under the 400 ms apart after which a player expects a beat.
-inline constexpr Duration kLongestLead = 330ms;
+// Twelve frames at normal speed. The brake repeats part of a delay a window later, where the next
+// delay may hit it. A thirteenth frame would leave no room for both.
+inline constexpr Duration kLongestLead = 440ms;
 // A longer message may be a burst that a viewer's link takes too long for.
 inline constexpr Duration kShortLead = 170ms;
 
@@ -25,6 +26,8 @@ struct PlannerSettings {
   Duration max_lead = kLongestLead;         // How early the last frame of a message may leave.
   Duration delay = promise::kCoveredDelay;  // What every window has room for.
   PolicyTuning tuning;
+  Duration longest_burst =
+      kLongestLead;  // Shortens messages as `max_lead` does, but not the drift.
 };
 
 // For video of this rate. Beyond kShortLead, it keeps a message to what TCP sends in one go.

@@ -66,7 +66,7 @@ TreeLimits SnapshotPolicy::limits() const {
 void SnapshotPolicy::follow_plan(Stream& stream) {
   const Time ahead = stream.planned_meeting;
   const Time behind = stream.behind != nullptr ? stream.behind->planned_meeting : kNever;
-  if (std::min(ahead, behind) == kNever) return lineup_.steer(stream, Heading::kNominal);
+  if (std::min(ahead, behind) == kNever) return lineup_.steer(stream, Heading::kCruise);
   lineup_.steer(stream, ahead <= behind ? Heading::kFast : Heading::kSlow);
 }
 

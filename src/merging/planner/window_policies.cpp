@@ -38,7 +38,7 @@ void OddEvenPolicy::on_alarm(Stream& stream) {
 }
 
 void OddEvenPolicy::rest(Stream& stream) {
-  lineup_.steer(stream, is_chased(stream) ? Heading::kSlow : Heading::kNominal);
+  lineup_.steer(stream, is_chased(stream) ? Heading::kSlow : Heading::kCruise);
 }
 
 double OddEvenPolicy::usual_horizon() const { return 16 * lineup_.time_to_close_mean_gap(); }
@@ -74,7 +74,7 @@ void SimplePolicy::on_added(Stream& stream) {
 
 // Followers keep their course if their leader has gone: the first of them leads instead.
 void SimplePolicy::on_removed(Stream* behind, Stream* ahead) {
-  if (is_fast(behind) && ahead != nullptr && ahead->heading != Heading::kNominal &&
+  if (is_fast(behind) && ahead != nullptr && ahead->heading != Heading::kCruise &&
       in_window(*behind, *ahead)) {
     return;
   }

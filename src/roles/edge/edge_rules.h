@@ -6,8 +6,7 @@
 
 namespace convoy::edge_rules {
 
-// A stream at nominal rate has made up for any earlier lead after this long, so whoever steers it
-// next needs to know only its present one.
+// A stream that has left its merge group runs unsteered for this long.
 inline constexpr Duration kSettlingTime = 5s;
 // How often a viewer who can wait looks for a stream that will pass.
 inline constexpr Duration kLookEvery = 1s;

@@ -67,7 +67,7 @@ Json to_json(const Report& report, const Options& options) {
   const Budget budget(options.planner, kNormalSpeed);
   Json json{{"simulated", true},
             {"policy", options.planner.policy},
-            {"steering_percent", budget.fastest({}, 1) * 100},
+            {"steering_percent", budget.fastest({}) * 100},
             {"slowing_percent", budget.slowest({}) * 100},
             {"buffer", to_seconds(options.buffer)},
             {"edges", options.edges},
@@ -112,7 +112,7 @@ std::string to_table(const Report& report, const Options& options) {
       "Simulated, {:g} s to {:g} s: policy {}, steering +{:.2g}% and -{:.2g}%, buffer {:g} s, "
       "edges {}\n\n",
       to_seconds(report.from), to_seconds(report.to), options.planner.policy,
-      budget.fastest({}, 1) * 100, budget.slowest({}) * 100, to_seconds(options.buffer),
+      budget.fastest({}) * 100, budget.slowest({}) * 100, to_seconds(options.buffer),
       options.edges);
   const auto add_row = [&](std::string_view label, const auto& cluster, const auto& top) {
     table += fmt::format("{:<36}{:>12}{:>16}\n", label, cluster, top);

@@ -87,7 +87,7 @@ void add_planner(CLI::App& app, PlannerSettings& planner) {
          "--steering", [&planner](double percent) { planner.steering_limit = percent / 100; },
          "Caps the drift from nominal, in percent")
       ->default_str(fmt::format("{:g}", planner.steering_limit * 100));
-  add_time(app, "--lead", planner.max_lead, "How far ahead an edge may send, in ms", 330, 1e-3)
+  add_time(app, "--lead", planner.max_lead, "How far ahead an edge may send, in ms", 440, 1e-3)
       ->default_str(fmt::format("{:g}", to_seconds(planner.max_lead) * 1000));
   add_time(app, "--delay", planner.delay, "The delay that the budget covers, in ms", 400, 1e-3)
       ->default_str(fmt::format("{:g}", to_seconds(planner.delay) * 1000));

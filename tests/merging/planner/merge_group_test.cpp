@@ -118,15 +118,15 @@ TEST_F(MergeGroupTest, MessagesGrowWithTheAudienceAndTheGap) {
     advance(0s);
     return std::pair(steers_[1].batch, steers_[2].batch);
   };
-  EXPECT_THAT(batches(1, 2), Pair(1, 2));
+  EXPECT_THAT(batches(1, 2), Pair(1, 1));
   EXPECT_NEAR(steers_[1].drift, -0.022, 1e-4);
   EXPECT_NEAR(steers_[2].drift, 0.045, 1e-4);
-  EXPECT_THAT(batches(1, 60), Pair(9, 9));
-  EXPECT_THAT(batches(2, 15), Pair(4, 9));
-  EXPECT_THAT(batches(4, 12), Pair(5, 9));
-  EXPECT_THAT(batches(100, 2), Pair(5, 9));
-  EXPECT_NEAR(steers_[1].drift, -0.006, 1e-3);
-  EXPECT_NEAR(steers_[2].drift, 0.041, 1e-3);
+  EXPECT_THAT(batches(1, 60), Pair(12, 12));
+  EXPECT_THAT(batches(2, 15), Pair(3, 12));
+  EXPECT_THAT(batches(4, 12), Pair(4, 12));
+  EXPECT_THAT(batches(100, 2), Pair(8, 12));
+  EXPECT_NEAR(steers_[1].drift, 0.006, 1e-3);
+  EXPECT_NEAR(steers_[2].drift, 0.043, 1e-3);
 }
 
 TEST_F(MergeGroupTest, AShortChaseHasFullSpeedBetweenFarNeighboursAndAfterAHurry) {
@@ -137,7 +137,7 @@ TEST_F(MergeGroupTest, AShortChaseHasFullSpeedBetweenFarNeighboursAndAfterAHurry
   }
   advance(0s);
   EXPECT_NEAR(steers_[1].drift, -0.022, 1e-4);
-  EXPECT_NEAR(steers_[2].drift, 0.045, 1e-4);
+  EXPECT_NEAR(steers_[2].drift, 0.0448, 1e-4);
   group_->set_needs(kStart + 1s, 1, {.hurried = true});
   advance(1s);
   group_->set_needs(kStart + 2s, 1, {});
@@ -145,26 +145,26 @@ TEST_F(MergeGroupTest, AShortChaseHasFullSpeedBetweenFarNeighboursAndAfterAHurry
   EXPECT_NEAR(steers_[1].drift, -0.022, 1e-4);
 }
 
-TEST_F(MergeGroupTest, AShortChaseHasLongMessagesIfALongChaseFollows) {
+TEST_F(MergeGroupTest, AShortChaseHasLongMessagesIfItJoinsACrowd) {
   group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
-  StreamId id = 0;
-  for (const double position : {1000, 1007, 2000}) group_->add(kStart, ++id, position, 1);
+  group_->add(kStart, 1, 1000, 1);
+  group_->add(kStart, 2, 1025, 100);
   advance(0s);
-  EXPECT_EQ(steers_[1].batch, 9);
-  EXPECT_NEAR(steers_[1].drift, 0.041, 1e-3);
+  EXPECT_EQ(steers_[1].batch, 12);
+  EXPECT_NEAR(steers_[1].drift, 0.043, 1e-3);
 }
 
-TEST_F(MergeGroupTest, ALoneStreamPaysForLongMessagesByRunningALittleFast) {
+TEST_F(MergeGroupTest, AStreamWithNoMergeInSightRunsFastUnlessItHasNoBrake) {
   const auto course = [&](double bytes_per_second, const Needs& needs) {
     group_ = std::make_unique<MergeGroup>(for_video({}, bytes_per_second), kFrames, kNormalSpeed);
     group_->add(kStart, 1, 0, 1, 1, needs);
     advance(0s);
     return std::pair<int, int>(steers_[1].batch, std::lround(1000 * steers_[1].drift));
   };
-  EXPECT_THAT(course(3200, {}), Pair(9, 10));
-  EXPECT_THAT(course(187'500, {}), Pair(5, 0));
+  EXPECT_THAT(course(3200, {}), Pair(12, 26));
+  EXPECT_THAT(course(187'500, {}), Pair(5, 26));
   EXPECT_THAT(course(3200, {.unbraked = true}), Pair(5, 0));
-  EXPECT_THAT(course(3200, {.rough = true}), Pair(4, 0));
+  EXPECT_THAT(course(3200, {.rough = true}), Pair(5, 26));
 }
 
 TEST_F(MergeGroupTest, AStreamIsSteeredForWhatItsAudienceNeeds) {
@@ -180,15 +180,15 @@ TEST_F(MergeGroupTest, AStreamIsSteeredForWhatItsAudienceNeeds) {
                                std::lround(1000 * steers_[2].drift));
   };
   EXPECT_THAT(drifts_with({}), Pair(-22, 45));
-  EXPECT_THAT(drifts_with({.unbraked = true}), Pair(-22, 21));
+  EXPECT_THAT(drifts_with({.unbraked = true}), Pair(-22, 17));
   EXPECT_THAT(drifts_with({.lagging = true}), Pair(-22, 21));
   EXPECT_THAT(drifts_with({.rough = true}), Pair(-12, 45));
-  EXPECT_THAT(drifts_with({.hurried = true}), Pair(0, 45));
+  EXPECT_THAT(drifts_with({.hurried = true}), Pair(26, 45));
 }
 
 TEST_F(MergeGroupTest, FrugalStreamsSendFiveFramesAMessageAndStillSteer) {
   for (const auto& [lead, chasers_batch, chasers_drift] :
-       {std::tuple(kShortLead, 5, 0.037), std::tuple(kLongestLead, 9, 0.041)}) {
+       {std::tuple(kShortLead, 5, 0.037), std::tuple(kLongestLead, 12, 0.043)}) {
     group_ = std::make_unique<MergeGroup>(PlannerSettings{.max_lead = lead}, kFrames, kNormalSpeed);
     group_->add(kStart, 1, 1150, 1);
     group_->add(kStart, 2, 1000, 1);
@@ -213,8 +213,8 @@ TEST_F(MergeGroupTest, MessagesAreLongerWhileTheAudienceGrows) {
     advance(between_arrivals);
     return steers_[3].batch;
   };
-  EXPECT_EQ(chasers_batch(5s), 9);
-  EXPECT_EQ(chasers_batch(200s), 2);
+  EXPECT_EQ(chasers_batch(5s), 8);
+  EXPECT_EQ(chasers_batch(200s), 3);
 }
 
 TEST_F(MergeGroupTest, AdvisesViewersToWaitForTheNearerCompany) {
@@ -277,7 +277,7 @@ TEST(PlannerSettings, RefusesWhatIsOutOfRange) {
                                                                  {.steering_limit = 0},
                                                                  {.steering_limit = 0.051},
                                                                  {.steering_limit = NAN},
-                                                                 {.max_lead = 331ms},
+                                                                 {.max_lead = 441ms},
                                                                  {.delay = 401ms},
                                                                  {.tuning = {.period = 0}},
                                                                  {.tuning = {.horizon = -1}}}) {

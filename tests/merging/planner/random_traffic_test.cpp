@@ -127,8 +127,8 @@ class Edge {
     EXPECT_LE(order.at, now_);
     EXPECT_NEAR(order.position, position(stream, order.at), 1e-4);
     EXPECT_LE(std::abs(order.drift), settings_.steering_limit);
-    // The most whole messages that a window may hold take longer than a window.
-    const int most = static_cast<int>(frame_rate_ * 10.5) / order.batch * order.batch;
+    // The most frames that a window may hold take longer than a window.
+    const int most = static_cast<int>(frame_rate_ * 10.5);
     EXPECT_GE(most / (frame_rate_ * (1 + order.drift)), 10.028 - 1e-6);
     EXPECT_LE(to_seconds(lead_of(order)) * (1 + order.drift),
               to_seconds(settings_.max_lead) + 1e-6);

@@ -29,7 +29,8 @@ TEST(Brake, HoldsEachFrameUntilTheLatestTimeOfAnyBeforeIt) {
 class Braking : public EdgeBench {
  protected:
   Client& reporting(Frame frame) {
-    return connect({.request = 1, .lecture = 7, .frame = frame, .reports = true});
+    return connect(
+        {.request = 1, .lecture = 7, .frame = frame, .reports = true, .few_beats = true});
   }
   static double rate_of(const Client& client) {
     const auto& from = client.frames[50];
@@ -45,7 +46,7 @@ TEST_F(Braking, APlayerThatDoesNotReportRunsFastOnlyWithinAStandingMargin) {
   Client& braked = connect({.request = 1, .lecture = 8, .frame = 0, .reports = true});
   connect({.request = 1, .lecture = 8, .frame = 200});
   world.run_for(60s);
-  EXPECT_NEAR(rate_of(silent), 25 * 1.021, 0.03);
+  EXPECT_NEAR(rate_of(silent), 25 * 1.013, 0.03);
   EXPECT_NEAR(rate_of(braked), 25 * 1.045, 0.03);
 }
 
@@ -55,8 +56,8 @@ TEST_F(Braking, LongMessagesNeedNoBeatsBetweenThem) {
   world.run_for(2s);
   const std::uint64_t before = edge->stats().messages_sent;
   world.run_for(10s);
-  EXPECT_NEAR(edge->stats().messages_sent - before, 28, 1);
-  EXPECT_LT(client.longest_gap(), 400ms);
+  EXPECT_NEAR(edge->stats().messages_sent - before, 21, 1);
+  EXPECT_LT(client.longest_gap(), 470ms);
 }
 
 TEST_F(Braking, AFalseReportHoldsBackItsSenderAloneAndNotForLong) {
@@ -67,7 +68,7 @@ TEST_F(Braking, AFalseReportHoldsBackItsSenderAloneAndNotForLong) {
   liar.send(wire::Late{1, {liar.next() - 200, UINT32_MAX, 0}, {wire::kLargestInteger, 5, 5}});
   liar.send(wire::Late{.hold = {liar.next() + 50}, .hold_for = {1h}});
   world.run_for(20s);
-  EXPECT_LE(classmate.longest_gap(), 360ms);
+  EXPECT_LE(classmate.longest_gap(), 470ms);
   EXPECT_GT(liar.longest_gap(), 800ms);
   EXPECT_LT(liar.longest_gap(), 930ms);
   EXPECT_TRUE(liar.in_order());
@@ -99,7 +100,7 @@ TEST_F(Braking, AReportFromBeforeASkipDoesNotHoldBackTheNewRun) {
   world.run_for(50ms);
   client.send(wire::Late{1, {70}, {wire::stamp_of(edge_host.now())}});
   world.run_for(12s);
-  EXPECT_LE(client.longest_gap(), 360ms);
+  EXPECT_LE(client.longest_gap(), 470ms);
 }
 
 }  // namespace

@@ -121,8 +121,8 @@ TEST(Simulation, SendsHeavyVideoInShorterMessages) {
   const auto writes = [&](std::uint32_t frame_bytes) {
     return simulate(trace, {.synthetic_frame_bytes = frame_bytes, .to = 100s}).top.totals[kWrites];
   };
-  EXPECT_NEAR(writes(128), 2525.0 / 9, 1);
-  EXPECT_NEAR(writes(7500), 2500.0 / 5, 1);
+  EXPECT_NEAR(writes(128), 2565.0 / 12, 1);
+  EXPECT_NEAR(writes(7500), 2565.0 / 5, 1);
 }
 
 TEST(Simulation, RefusesAnEmptySpan) {
@@ -170,22 +170,22 @@ TEST(KnownBug, AnAudienceInThreeRenditionsPassesTheBoundOfStudy) {
   };
   const Figures& all = report.cluster;
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(fraction(all), bound(all)), "bound");
-  EXPECT_LT(fraction(all), 1.1 * bound(all));
+  EXPECT_LT(fraction(all), 1.15 * bound(all));
   EXPECT_LT(fraction(report.top), bound(report.top));
   EXPECT_EQ(report.whole_run[kRefusals], 0);
 }
 
 TEST(KnownBug, AYoungAudienceInZonesPassesTheBoundOfBrief) {
-  const Trace trace = make_workload({.name = "steady-brief", .scale = 0.09, .seed = 8});
-  const auto times_root = [&](Duration from) {
+  const auto times_root = [&](std::uint64_t seed, Duration from) {
+    const Trace trace = make_workload({.name = "steady-brief", .scale = 0.09, .seed = seed});
     const Report report =
         simulate(trace, {.from = from, .to = from + 240s, .edges = 6, .zones = {.count = 3}});
     return fraction(report.cluster) * std::sqrt(report.cluster.totals[kPlayingSeconds] / 240);
   };
-  const double young = times_root(240s);
+  const double young = std::max(times_root(7, 240s), times_root(8, 240s));
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(young, 17), "young");
   EXPECT_LT(young, 18);
-  EXPECT_LT(times_root(900s), 15.5);
+  EXPECT_LT(times_root(8, 900s), 15.5);
 }
 
 // Each zone is an audience of its own, and keeps the bound as one.

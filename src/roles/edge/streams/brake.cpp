@@ -34,12 +34,22 @@ void Brake::forget_until(Time now) {
 }
 
 Time Brake::until(Frame frame) const {
+  // Asked for every message, and the answer is nearly always at the front.
+  if (holds_.empty() || frame < holds_[0].frame) return Time::min();
+  if (holds_.size() == 1 || frame < holds_[1].frame) return holds_[0].until;
   const auto later = std::ranges::upper_bound(holds_, frame, {}, &Hold::frame);
-  return later == holds_.begin() ? Time::min() : std::prev(later)->until;
+  return std::prev(later)->until;
+}
+
+Time Brake::lags_until(const Schedule& schedule, Duration most) const {
+  const auto last = std::find_if(holds_.rbegin(), holds_.rend(), [&](const Hold& hold) {
+    return hold.until - schedule.due(hold.frame) > most;
+  });
+  return last == holds_.rend() ? Time::min() : last->until;
 }
 
 Frame Brake::first_held(Time time) const {
-  // Asked for every message, and the answer is nearly always at the front.
+  // Likewise.
   const auto held =
       std::ranges::find_if(holds_, [&](const Hold& hold) { return hold.until > time; });
   return held == holds_.end() ? kNoFrame : held->frame;

@@ -6,6 +6,7 @@
 #include "base/core/prefetch.h"
 #include "base/core/time.h"
 #include "base/core/types.h"
+#include "roles/edge/streams/schedule.h"
 
 namespace convoy {
 
@@ -26,6 +27,8 @@ class Brake {
   Time until(Frame frame) const;
   // kNoFrame if every frame may go at that time.
   Frame first_held(Time time) const;
+  // The end of the last hold that puts its frame more than `most` behind the schedule, if any.
+  Time lags_until(const Schedule& schedule, Duration most) const;
   void prefetch_ends() const { fetch_ends_early(holds_); }
 
  private:

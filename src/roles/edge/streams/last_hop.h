@@ -17,6 +17,8 @@ class LastHop {
   // A lead-in, or frames that the others have had already.
   virtual void send_apart(Time now, const wire::OutgoingFrames& frames,
                           std::span<Viewer* const> viewers) = 0;
+  // Its listeners would take a message that waits for lost.
+  virtual bool multicasts(StreamId /*stream*/) const { return false; }
   // The viewer is owed the frames before `next`, and no more for now.
   virtual void leave(Viewer& /*viewer*/, Frame /*next*/) {}
   virtual void on_listen(Time /*now*/, Viewer& /*viewer*/, const wire::Listen& /*listen*/) {}

@@ -19,6 +19,7 @@ class MulticastLastHop final : public LastHop {
                     std::span<Viewer* const> viewers) override;
   void send_apart(Time now, const wire::OutgoingFrames& frames,
                   std::span<Viewer* const> viewers) override;
+  bool multicasts(StreamId stream) const override { return open_.contains(stream); }
   void leave(Viewer& viewer, Frame next) override;
   void on_listen(Time now, Viewer& viewer, const wire::Listen& listen) override;
   void on_repair(Time now, Viewer& viewer, const wire::Repair& request) override;

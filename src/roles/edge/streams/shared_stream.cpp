@@ -9,8 +9,6 @@ namespace convoy {
 namespace {
 
 constexpr Duration kLeastHealthyLead = 40ms;
-// Keeps rounding from cutting short a batch that the budget allows exactly.
-constexpr Duration kRoundingRoom = 1ms;
 // Sending reads only the first parts of a Viewer.
 constexpr std::size_t kViewerBytesForAFrame = 128;
 
@@ -24,6 +22,7 @@ SharedStream::SharedStream(Time now, StreamId id, GroupKey group, const LectureI
       group_(group),
       lecture_(lecture),
       schedule_{.nominal_rate = nominal_frames_per_second(group.speed)},
+      cadence_(group.speed),
       held_(first),
       next_(first) {}
 
@@ -151,7 +150,7 @@ void SharedStream::notice_brake(const Viewer& viewer) {
 }
 
 void SharedStream::absorb(SharedStream& other) {
-  brake_.add(other.brake_);
+  cadence_.absorb(other.cadence_);
   held_.extend_back(other.held_);
 }
 
@@ -200,24 +199,30 @@ void SharedStream::steer(Time at, double position, double drift, int batch) {
   batch_ = batch;
 }
 
-Time SharedStream::next_due() const {
+Time SharedStream::next_message() const {
   if (!scheduled_) return kNever;
-  const Frame frame = std::min(next_, earliest_needed());
-  return frame < first_missing() ? schedule_.due(frame) : kNever;
+  const Time waiters = earliest_needed() < next_ ? schedule_.due(earliest_needed()) : kNever;
+  if (next_ >= first_missing()) return waiters;
+  return std::min(waiters, cadence_.next(schedule_, next_, batch_).at);
+}
+
+Time SharedStream::next_due() const {
+  const Time next = next_message();
+  return next == kNever ? next : std::max(next, schedule_.due(std::min(next_, earliest_needed())));
 }
 
 Time SharedStream::next_release() const {
-  Time next = next_due();
+  Time next = next_message();
   for (const Viewer* viewer : behind()) next = std::min(next, ready(*viewer));
   return next;
 }
 
 Time SharedStream::ready(const Viewer& behind) const {
   const Frame frame = behind.seat.behind_at_;
-  return std::clamp(
-      std::max(behind.path.brake().until(frame), brake_.until(frame)), Time{},
-      std::max(schedule_.due(static_cast<double>(frame) - batch_) + promise::kLongestBurst,
-               Time{}));
+  const Frame last_message =
+      cadence_.whole_message(schedule_, std::max<Frame>(frame, 1) - 1, batch_).first;
+  return std::clamp(std::max(behind.path.brake().until(frame), cadence_.brake().until(frame)),
+                    Time{}, std::max(schedule_.due(last_message) + promise::kLongestBurst, Time{}));
 }
 
 std::span<const Slice> SharedStream::next_batch() const {
@@ -227,7 +232,7 @@ std::span<const Slice> SharedStream::next_batch() const {
 void SharedStream::prefetch_parts() const {
   const std::span<const Slice> batch = next_batch();
   fetch_early(batch.data(), batch.size_bytes());
-  brake_.prefetch_ends();
+  cadence_.brake().prefetch_ends();
   if (!members_.empty()) fetch_early(members_.data(), sizeof(void*));
 }
 
@@ -240,9 +245,10 @@ void SharedStream::prefetch_members() const {
 
 void SharedStream::release(Time now, LastHop& hop, std::vector<Viewer*>& halted) {
   if (!scheduled_) return;
-  const bool batch_due = next_ < first_missing() && schedule_.due(next_) <= now;
+  const Time planned = cadence_.next(schedule_, next_, batch_).at;
+  const bool batch_due = next_ < first_missing() && planned <= now;
   admit_waiters(now, batch_due ? next_ + 1 : next_, hop);
-  if (batch_due) send_batch(now, hop);
+  if (batch_due) send_batch(now, planned, hop);
   send_to_those_behind(now, hop, halted);
   if (cuts_.empty() || cuts_.begin()->first > next_) return;
   cuts_.erase(cuts_.begin(), cuts_.lower_bound({next_ + 1, kNoViewer}));
@@ -289,17 +295,17 @@ void SharedStream::send_lead_in(Time now, std::span<Viewer* const> viewers, Last
   lead_in_ = {};
 }
 
-void SharedStream::send_batch(Time now, LastHop& hop) {
-  const Time due = schedule_.due(next_);
+void SharedStream::send_batch(Time now, Time planned, LastHop& hop) {
   // A late batch ends where the latest punctual one would, so an edge that falls behind writes less
   // often and catches up.
-  const Frame reached = std::clamp<double>(schedule_.position(now), next_, first_missing());
-  brake_.forget_until(now);
-  Frame end = std::min(reached - reached % batch_ + batch_, brake_.first_held(now));
+  const Time punctual = now - std::max<Duration>(planned - schedule_.due(next_), 0s);
+  const Frame reached = std::clamp<double>(schedule_.position(punctual), next_, first_missing());
+  Frame end = std::min(cadence_.whole_message(schedule_, reached, batch_).end,
+                       cadence_.brake().first_held(now));
   end = std::clamp(end, next_ + 1, first_missing());
   if (const auto cut = cuts_.lower_bound({next_ + 1, kNoViewer}); cut != cuts_.end())
     end = std::min(end, cut->first);
-  brake_.hold(next_ + promise::most_frames_in_window(group_.speed), due + spacing_ - kRoundingRoom);
+  const Time stamp = cadence_.note_sent(now, schedule_, next_, {planned, end});
 
   if (first_braked_ < end) {
     first_braked_ = Brake::kNoFrame;
@@ -313,8 +319,7 @@ void SharedStream::send_batch(Time now, LastHop& hop) {
     }
   }
   if (in_step_ > 0) {
-    hop.send_in_step(now, message(next_, end, std::min(due, now)),
-                     std::span(members_).first(in_step_));
+    hop.send_in_step(now, message(next_, end, stamp), std::span(members_).first(in_step_));
   }
   next_ = end;
 }
@@ -334,9 +339,9 @@ void SharedStream::send_to_those_behind(Time now, LastHop& hop, std::vector<View
     if (ready(viewer) > now) continue;
     const Frame first = viewer.seat.behind_at_;
     const Frame halt = viewer.seat.halt_before_.value_or(Brake::kNoFrame);
-    const Frame end =
-        std::clamp(std::min({viewer.path.brake().first_held(now), brake_.first_held(now), halt}),
-                   first + 1, next_);
+    const Frame end = std::clamp(
+        std::min({viewer.path.brake().first_held(now), cadence_.brake().first_held(now), halt}),
+        first + 1, next_);
     if (range != std::pair(first, end)) send();
     range = {first, end};
     alike.push_back(&viewer);

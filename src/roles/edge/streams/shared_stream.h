@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "roles/edge/streams/cadence.h"
 #include "roles/edge/streams/held_frames.h"
 #include "roles/edge/streams/last_hop.h"
 #include "roles/edge/streams/schedule.h"
@@ -86,14 +87,14 @@ class SharedStream {
   // Puts the first frame not sent at `when`, at nominal rate.
   void start(Time when, int batch);
   void steer(Time at, double position, double drift, int batch);
-  // No frame is sent ahead so far that it leaves within `spacing` of the one a full window before.
-  void set_spacing(Duration spacing) { spacing_ = spacing; }
+  void set_margins(const Margins& margins) { cadence_.set_margins(margins); }
   // What it holds goes on leaving on schedule.
   void lose_source() { running_ = false; }
 
-  // When the schedule has a frame for somebody, or kNever until more frames arrive.
+  // By when a message is to leave for a waiter or those in step, or kNever until more frames
+  // arrive.
   Time next_due() const;
-  // The same, or when a brake lets go.
+  // When any message may leave.
   Time next_release() const;
   // Sends one round of what is due, and adds the viewers who have halted to `halted`.
   void release(Time now, LastHop& hop, std::vector<Viewer*>& halted);
@@ -128,8 +129,9 @@ class SharedStream {
   void admit_waiters(Time now, Frame up_to, LastHop& hop);
   void add_to_lead_in(Frame frame, Slice payload);
   void send_lead_in(Time now, std::span<Viewer* const> viewers, LastHop& hop);
-  void send_batch(Time now, LastHop& hop);
+  void send_batch(Time now, Time planned, LastHop& hop);
   void send_to_those_behind(Time now, LastHop& hop, std::vector<Viewer*>& halted);
+  Time next_message() const;
   Time ready(const Viewer& behind) const;
   std::span<Viewer* const> behind() const { return std::span(members_).subspan(in_step_); }
 
@@ -147,9 +149,7 @@ class SharedStream {
   LectureInfo lecture_;
   Schedule schedule_;
   int batch_ = 1;
-  // Keeps a change of batch from putting too many frames into a window.
-  Brake brake_;
-  Duration spacing_ = promise::kRateWindow + promise::kFastMargin;
+  Cadence cadence_;
   HeldFrames held_;
   std::vector<Slice> lead_in_;
   Frame lead_in_end_ = 0;  // The frame after its last.

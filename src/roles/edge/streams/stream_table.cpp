@@ -18,6 +18,10 @@ constexpr Duration kPaceRefresh = 10s;
 // A burst that made up for more than this would itself break the rate promise. Smaller delays are
 // made up for, as slipping by each of them would add up.
 constexpr Duration kLongestCatchUp = 300ms;
+// One covered delay makes no more lag than this, and is given back without help.
+constexpr Duration kMostLag = promise::kRoughPathDelay;
+// With more, the next delay could run two long messages together, which no window has room for.
+constexpr Duration kMostLagOfLongMessages = kLongestLead - promise::kCoveredDelay;
 constexpr Duration kLate = 50ms;
 // How often a stream looks at what its audience needs.
 constexpr Duration kCareEvery = 500ms;
@@ -139,9 +143,11 @@ PlannerSettings StreamTable::settings_for(const SharedStream& stream) const {
 
 void StreamTable::run_steady(Time now, SharedStream& stream, Time from) {
   const Budget budget(settings_for(stream), stream.group().speed);
-  // Its drift pays for the longest messages that it may have sent, whatever it needs by now.
-  stream.steer(from, stream.schedule().position(from), budget.course({}, Heading::kNominal).drift,
-               budget.course(needs_of(now, stream), Heading::kNominal).batch);
+  Needs needs = needs_of(now, stream);
+  // One that is being handed over has only waiters yet.
+  for (const Viewer* viewer : stream.audience()) needs.unbraked |= !viewer->path.reports();
+  const Course course = budget.steady(needs);
+  stream.steer(from, stream.schedule().position(from), course.drift, course.batch);
 }
 
 void StreamTable::brake(Time now, Viewer& viewer, const wire::Late& late) {
@@ -149,8 +155,14 @@ void StreamTable::brake(Time now, Viewer& viewer, const wire::Late& late) {
   viewer.path.on_report(now, late, own_delays_);
   if (stream == nullptr) return;
   if (stream->scheduled()) {
-    viewer.path.brake_late_frames(now, late, stream->next_for(viewer), stream->schedule(),
-                                  stream->group().speed);
+    viewer.path.brake_late_frames(now, late, stream->next_for(viewer), stream->group().speed);
+    // What the edge's own stall explains is no reason to send more messages.
+    const Duration own = own_delays_.worst_between(now - promise::kRateWindow, now);
+    const bool long_messages =
+        from_seconds(stream->batch() / stream->schedule().nominal_rate) > kMostLag;
+    viewer.path.note_lag(stream->schedule(), long_messages
+                                                 ? std::min(kMostLagOfLongMessages + own, kMostLag)
+                                                 : kMostLag);
   }
   stream->notice_brake(viewer);
 }
@@ -401,8 +413,15 @@ void StreamTable::plan(Time now, SharedStream& stream) {
                                   stream.group().speed)
                      .first->second;
   const double position = stream.schedule().position(now);
-  group.planner.add(now, stream.id(), position, stream.members().size(), stream.batch(),
-                    stream.upkeep_.planned_needs.emplace(needs_of(now, stream)));
+  // Victims bring their holds before their stream has a schedule.
+  for (Viewer* viewer : stream.members()) viewer->path.note_lag(stream.schedule(), kMostLag);
+  const Needs needs = stream.upkeep_.planned_needs.emplace(needs_of(now, stream));
+  // One that was held may not have repaid its longest messages yet, here or on another edge.
+  const int batch =
+      stream.upkeep_.plan_from != Time{}
+          ? Budget(settings_for(stream), stream.group().speed).course(needs, Heading::kCruise).batch
+          : stream.batch();
+  group.planner.add(now, stream.id(), position, stream.members().size(), batch, needs);
   stream.steer(now, position, 0, 1);
   ++group.streams;
   stream.upkeep_.planned = true;
@@ -436,8 +455,12 @@ void StreamTable::care_for(Time now, SharedStream& stream) {
   stream.upkeep_.next_care = now + kCareEvery;
   const Needs needs = needs_of(now, stream);
   // Those who lag have their own brakes.
-  stream.set_spacing(Budget(planner_settings_, stream.group().speed)
-                         .spacing({.unbraked = needs.unbraked, .shortcut = needs.shortcut}));
+  Needs shared = needs;
+  shared.lagging = false;
+  Margins margins = Budget(settings_for(stream), stream.group().speed).margins(shared);
+  // One that is held may have been moved so that its key frames leave at a certain time.
+  if (!stream.upkeep_.planned || last_hop_.multicasts(stream.id())) margins.longest_wait = 0s;
+  stream.set_margins(margins);
   if (!stream.upkeep_.planned || std::exchange(stream.upkeep_.planned_needs, needs) == needs)
     return;
   Group& group = groups_.at(stream.group());

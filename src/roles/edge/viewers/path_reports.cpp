@@ -53,7 +53,7 @@ void PathReports::on_report(Time now, const wire::Late& late, const OwnDelays& o
 }
 
 void PathReports::brake_late_frames(Time now, const wire::Late& late, Frame next,
-                                    const Schedule& schedule, SpeedPercent speed) {
+                                    SpeedPercent speed) {
   if (late.request != request_) return;
   const Frame window = promise::most_frames_in_window(speed);
   for (std::size_t i = 0; i < late.frames.size(); ++i) {
@@ -62,9 +62,6 @@ void PathReports::brake_late_frames(Time now, const wire::Late& late, Frame next
     const Time until = std::min(wire::time_of_stamp(late.stamps[i]), now) + promise::kRateWindow +
                        promise::kQuickestPathDoubt;
     brake_.hold(frame, until);
-    // One covered delay makes no more lag than this, and is given back without help. With more, the
-    // next delay could make a burst that is past mending.
-    if (until - schedule.due(frame) > promise::kRoughPathDelay) lagging_until_ = until;
   }
 }
 

@@ -19,9 +19,12 @@ class PathReports {
   // own delays explain is not held against the path: that would shorten messages, and so add to the
   // edge's work just when it is behind.
   void on_report(Time now, const wire::Late& late, const OwnDelays& own);
-  // `next` is the viewer's next frame, on a stream with this schedule and speed.
-  void brake_late_frames(Time now, const wire::Late& late, Frame next, const Schedule& schedule,
-                         SpeedPercent speed);
+  // `next` is the viewer's next frame, on a stream of this speed.
+  void brake_late_frames(Time now, const wire::Late& late, Frame next, SpeedPercent speed);
+  // With more lag than `most`, the next delay could make a burst that is past mending.
+  void note_lag(const Schedule& schedule, Duration most) {
+    lagging_until_ = std::max(lagging_until_, brake_.lags_until(schedule, most));
+  }
   void on_hurry(Time now, const wire::Hurry& hurry);
   // A round trip cannot grow quickly without making frames late. So while a player that reports has
   // nothing to report, an old measurement will do.
