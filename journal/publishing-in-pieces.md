@@ -8,7 +8,7 @@ All figures are from generated footage (`benchmarks/library/publishing.py`), on 
 
 ## Where the time went
 
-Thirty seconds took 34.4 core-seconds with FFmpeg's own choice of threads on 12 cores, and 23.1 on one core. **A third of the cost was threads.**
+Thirty seconds took 34.4 core-seconds with FFmpeg's own choice of threads on 12 cores, and 23.1 on one core. We took that for the price of threads, and expected pieces to save a third. [They did not](#the-result): the 12 cores were also shared.
 
 | On one core | Core-seconds for each second |
 |---|---|
@@ -73,6 +73,18 @@ The confined process still has no way to the library. It asks by a line of outpu
 
 Judging a stream by its fields would need every rule of every browser's decoder. Instead one frame is encoded with our settings, and the file's parameter sets must be those, byte for byte, at each key frame.
 Its times and rate are checked packet by packet. The lower renditions still decode it, and any complaint has it encoded after all. So a recorder's own H.264 never passes, and an export does.
+
+## The result
+
+Through a studio, from the upload's end until an edge describes the lecture. Three cores, which builds also used, so the waits say little. One run each. Each cell has the wait, and core-hours for each hour.
+
+| Recording | Before | In pieces | Plain FFmpeg |
+|---|---|---|---|
+| 1 minute | 65.3 s, 0.92 | 51.0 s, 0.84 | 26.1 s, 0.72 |
+| 3 minutes | 135.0 s, 0.82 | 50.5 s, 0.73 | 108.0 s, 0.72 |
+
+The renditions' rates were the same within 2%. **Half of the processor time was the aim, and was missed:** about a tenth is saved. The four encoders alone take 0.43, so it needs fewer renditions or more bytes.
+At 0.73, an hour would keep 32 cores busy for 82 s. That is arithmetic, and no measurement.
 
 ## Not built: the standard rendition first
 
