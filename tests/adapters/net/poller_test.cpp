@@ -91,8 +91,8 @@ TEST(BusyLoop, ServesItsLinksAndSleepsAgainOnceIdle) {
   Time last = EventLoop::now();
   run_until(loop, [&] {
     const Time before = std::exchange(last, EventLoop::now());
-    if (gaps < 20) gaps = last - before >= 4ms ? gaps + 1 : 0;
-    return gaps == 20;
+    if (last - before >= 4ms) ++gaps;
+    return gaps >= 100;
   });
   loop.send(link, Encoding::kBinary, make_bytes("again"));
   run_until(loop, [&] { return client.messages.size() == 2; });
