@@ -27,11 +27,13 @@ These are single runs on a busy machine, with TLS and frames of 7,500 bytes. Thr
 | All but small messages, up to 80% | 0 | 15 | 1,972 | 78 to 86% |
 | Nor handshakes and starts | 3,516 | 9,571 | 1,415 | 100% |
 | Those up to 90% | 0 | 558 | 2,134 | 82 to 98% |
-| **Those up to 85%** | Not run | | | |
+| **Those up to 85%** | 0 | 312 | 2,506, as viewers had become cheaper | 79 to 88% |
 
 **Wrong guess.** Handshakes give way within one process, so the third row left them out. They do not give way to another process. The second row would refuse a herd that fits, so they count only once viewers take a quarter.
 
 With eight edges and the players on the same four cores, at 72 to 86% busy, an edge was frozen for 8 s and later restarted. Nobody of 5,392 was refused or lost a promise, by the fourth row's rule.
+With 6,761 students and the last row's rule, the cores were 100% busy after 35 s and the players' generator fell behind. Refusals began only then, and there were 19,196 rate violations until 55 s.
+The patience that lets a failure's peak pass probably kept the door open. From 55 s the same viewers took 64 to 72%, with no refusal through the restart.
 With three edges, by the third row's, 19 requests were refused at 85 to 91% busy, and 561 while one was away. The other two were over half full by their own rooms, and keep a reserve for each other.
 
 Three zones of one core each, with the players on a fourth, gave no result: viewers lost the rate before the fault, and the run does not say whose cores were short. After one zone's loss the others were 70 to 77% busy, and 122 of 4,186 viewers were hurt.

@@ -51,6 +51,6 @@ The other ten edges had at most three such stalls in the whole night. So "most" 
 
 A class can be most of one edge's viewers, so a silence is counted in lectures. A campus with many lectures is on every edge of its zone, so those are the witnesses.
 
-On real processes, the packets between one of three edges and its 640 viewers were dropped for 450 to 700 ms about every 3 s. It was named after 8.3 s, and nobody lost the rate after 20 s.
+On real processes, the packets between one of three edges and its 640 viewers were dropped for 450 to 700 ms about every 3 s. It was named after 8.3 s, and nobody lost the rate after 20 s. That made 1,497 rate violations in 40 s, against 4,470 before, when it was never named.
 
 A sick edge used to count as dead in the reserve, so taking out one of three refused newcomers from half full. It is let back when the others are full, so it now counts as a part of the reserve.

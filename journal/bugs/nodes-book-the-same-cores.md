@@ -9,6 +9,6 @@ An independent tester (a model) found it. With 124,000 viewers on 32 full cores 
 
 **Fix.** The director gives each machine [one budget](../machine-budget.md).
 
-**Still open.** A machine that runs no edge has none, and nor has a link that nodes share. A zone's loss on full shared machines has not been shown to hurt nobody.
+**Still open.** If another program grows with the load, as players on the same cores do, a fast rush can still fill the machine before refusals begin. A machine that runs no edge has none, and nor has a link that nodes share. A zone's loss on full shared machines has not been shown to hurt nobody.
 
 **Tests.** `MachineBudgets.*` and `MachineMeter.*`.
