@@ -111,6 +111,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Coroutines](store-coroutines.md) | The store's commands and catch-up without state machines |
 | [Stored rows](stored-rows.md) | Old places are read as rows, behind a format gate |
 | [Places that came back](renewals-and-turns.md) | A mark goes by a date that no lagging replica raises, and a place that is pushed out stays the first to give way |
+| [A cheaper store](a-cheaper-store.md) | Larger memtables, as compactions were a quarter of a replica's time |
 | [Checking rows](rows-checked.md) | Two models and 100,000 races, and what they found |
 | [The operator begins](the-operator-begins.md) | No empty disk or folder founds a store or a library by itself |
 

@@ -61,7 +61,8 @@ rocksdb::Options database_options() {
   options.level_compaction_dynamic_level_bytes = true;
   options.memtable_factory = make_slot_memtables();
   options.allow_concurrent_memtable_write = false;
-  options.write_buffer_size = 32 << 20;
+  // With half as much, flushes and compactions take 80% longer (journal/a-cheaper-store.md).
+  options.write_buffer_size = 64 << 20;
   options.max_write_buffer_number = 4;
   options.bytes_per_sync = 1 << 20;
   // Every write first reads its key, which is in few of the places where it could be.
