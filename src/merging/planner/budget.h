@@ -33,7 +33,7 @@ struct Margins {
   Duration spacing = promise::kRateWindow + promise::kFastMargin;
   Duration delay = promise::kCoveredDelay;
   // A message that is this late makes the one a window later as late, for which there is room.
-  // With none, each message leaves when its first frame is due.
+  // With none, a message leaves neither early nor, by choice, late.
   Duration longest_wait{};
 };
 

@@ -176,7 +176,7 @@ TEST(KnownBug, AnAudienceInThreeRenditionsPassesTheBoundOfStudy) {
 }
 
 TEST(KnownBug, AYoungAudienceInZonesPassesTheBoundOfBrief) {
-  const auto times_root = [&](std::uint64_t seed, Duration from) {
+  const auto times_root = [&](std::uint32_t seed, Duration from) {
     const Trace trace = make_workload({.name = "steady-brief", .scale = 0.09, .seed = seed});
     const Report report =
         simulate(trace, {.from = from, .to = from + 240s, .edges = 6, .zones = {.count = 3}});

@@ -41,9 +41,11 @@ Cadence::Message Cadence::next(const Schedule& schedule, Frame first, int batch)
   // What the brake has split off follows as soon as it may. So it gains on the rest in each window.
   const bool split_off = freed > last_sent_ && margins_.longest_wait > 0s;
   const Time wanted = split_off ? std::clamp(schedule.anchor, schedule.due(whole.first), due) : due;
-  const Time earliest = std::clamp(freed, wanted, latest);
+  // Past waits are repeated even if no new one is allowed.
+  const Duration repeated = due < waited_until_ ? waited_ : 0s;
+  const Time earliest = std::clamp(freed, wanted, std::max(latest, due + repeated));
   if (brake_.first_held(earliest) >= whole.end) return {earliest, whole.end};
-  const Time limit = std::clamp(deadline(first), std::max(earliest, due), latest);
+  const Time limit = std::max({std::min(deadline(first), latest), earliest, due});
   const Frame end = std::clamp(brake_.first_held(limit), first + 1, whole.end);
   return {std::clamp(brake_.until(end - 1), earliest, limit), end};
 }
@@ -64,6 +66,10 @@ Time Cadence::deadline(Frame first) const {
 Time Cadence::note_sent(Time now, const Schedule& schedule, Frame first, Message planned) {
   const Time noted = std::max(
       planned.at, std::min(now - kUsualLateness, schedule.due(first) + margins_.longest_wait));
+  if (const Duration waited = noted - schedule.due(first); waited > 0s) {
+    waited_ = std::max(noted < waited_until_ ? waited_ : 0s, waited);
+    waited_until_ = noted + margins_.spacing;
+  }
   brake_.forget_until(now);
   brake_.hold(first + window_, noted + margins_.spacing - kRoundingRoom);
   if (sent_.size() == sent_.capacity()) {
@@ -78,6 +84,8 @@ Time Cadence::note_sent(Time now, const Schedule& schedule, Frame first, Message
 void Cadence::absorb(const Cadence& other) {
   brake_.add(other.brake_);
   known_deadline_.reset();
+  waited_ = std::max(waited_, other.waited_);
+  waited_until_ = std::max(waited_until_, other.waited_until_);
   last_sent_ = std::min(last_sent_, other.last_sent_);
   std::erase_if(sent_, [&](const Message& sent) { return sent.at < last_sent_ - kRateWindow; });
   sent_.insert(sent_.end(), other.sent_.begin(), other.sent_.end());

@@ -49,6 +49,8 @@ class Cadence {
   Margins margins_;
   Brake brake_;
   Time last_sent_;
+  Duration waited_{};          // The longest wait that the brake may repeat,
+  Time waited_until_;          // until this time.
   std::vector<Message> sent_;  // Those of the last window at least, in no order.
   // Before the delay. It is asked for several times a message, and reads all of those.
   mutable std::optional<std::pair<Frame, Time>> known_deadline_;
