@@ -72,6 +72,23 @@ class Tamperer : public Network {
   std::vector<Edit> edits_;
 };
 
+// An edge dates no save without a clock.
+class DatedStore final : public PositionStore {
+ public:
+  explicit DatedStore(store::StoreClient& client) : client_(client) {}
+
+  void submit(Time now, Request request, Callback done) override {
+    client_.submit(now, std::move(request), std::move(done));
+  }
+  void hurry() override { client_.hurry(); }
+  WallTime clock(Time now, const PositionKey& key) const override {
+    return client_.known_epoch(now, key, now.time_since_epoch() / 1us);
+  }
+
+ private:
+  store::StoreClient& client_;
+};
+
 struct OneEdgePage : load::Page {
   wire::Route route(Time, GroupKey group, const StudentId&, Frame) override {
     return {group.speed, kSyntheticFrames, {{0, {"edge"}}}};
@@ -130,10 +147,11 @@ void cluster(std::string_view input) {
   std::optional<Edge> edge;
   Member directory(edge_node, member("edge", NodeRole::kEdge),
                    {.streams = [&](Time now) { return edge->sample_streams(now); }});
-  store::StoreClient positions(edge_node, shard);
+  store::StoreClient client(edge_node, shard);
+  DatedStore positions(client);
   edge_node.host.listen_for_viewers(
       edge.emplace(edge_node, positions, directory, library, EdgeSettings{}, 1));
-  for (Actor* actor : std::array<Actor*, 3>{&*edge, &positions, &directory}) {
+  for (Actor* actor : std::array<Actor*, 3>{&*edge, &client, &directory}) {
     edge_node.host.add_actor(*actor);
   }
 
