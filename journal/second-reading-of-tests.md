@@ -41,3 +41,22 @@ A listed change that is not named here is as strict, or went with its mechanism.
 
 - `StoreCommands.WithNoNoteOfTheLedger…` emptied every disk and founded no store.
 - [A restore that asked about clocks left used links open](bugs/question-leaves-links-open.md).
+
+## With renewals, memory, pieces and messages of twelve frames
+
+Another independent reader (a model) read every changed assertion from `119022c1` to `cf60423a`. The first five rows are what the longer messages cost.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `KnownBug.AnAudienceInThreeRenditions…` | The bound may be passed by 15%, from 10% | **Weaker.** A like trace needs [4% more streams](bugs/mixed-renditions-pass-the-bound.md) than before, and 3% more in one rendition |
+| `Coincidences.ABurstFromASuccessor…`, and its known bug | A window may be under 9% slow, from under 8% | **Weaker.** [The bug](bugs/seed-719281.md) has grown. Too many frames still fail |
+| `MulticastWithStalls.KnownBug…` | The rate may break on the screen too | **Weaker.** [The bug](bugs/K24.md) may now be seen. Its control still allows no violation |
+| `OneStudent.ALinkThatDropsEverything…` | The second dial comes within 1,170 ms, from 1,000 | **Weaker.** A silent edge is noticed later. The limit on the recovery is unchanged |
+| `Braking.*` | Gaps of 470 ms, from 360 and 400. A chaser that does not report runs 1.3% fast, from 2.1% | **Weaker** by design, and such players merge more slowly. `Beats.ComeEvery400Ms…` keeps the old gap for players that do not ask for few beats |
+| The planner's random traffic | A window is judged by its most frames, and not by its most whole messages | Went with its mechanism. `Cadence` now keeps that rule, and the simulations' checker judges the result |
+| `KnownBug.AYoungAudienceInZones…` | The worse of two seeds must show the bug | Sound for a test that expects a bug. The upper limit now holds for both |
+| `MergeGroupTest.*`, `SendsHeavyVideoInShorterMessages` | New batches and drifts, with the old tolerances | As strict. The case of a short chase before a long one went with its rule |
+| The storm's two planted bugs for places | New recorded seeds | Sound. They are only where each search begins |
+| The races' rule for pushing out | A place may stay out once the rule has put it out, and the highest rank is spared behind a glance | Sound for the new rule. The excuse outlasts a place's return at the same frame, so a second, wrong eviction there would pass |
+| The races' wrong clocks and replaced places, `rows.pml`, the seeds' weathers, `hosts_test.sh` | Excuses removed, or checks added | Stricter |
+| `bad_copies_test`, `closed_captions_test`, `test_studio.py` | Helpers moved, or given a parameter | As strict |

@@ -15,4 +15,4 @@ The real run with zones was short of processor time, and also broke the rate 1,4
 
 **Cause.** Not traced. Everybody arrives within 20 s, and the streams are still merging. With zones the director hands over 40% fewer viewers meanwhile. No fix was tried.
 
-**Test.** `KnownBug.AYoungAudienceInZonesPassesTheBoundOfBrief`, which also shows that it heals.
+**Test.** `KnownBug.AYoungAudienceInZonesPassesTheBoundOfBrief`, which takes the worse of those two seeds, and also shows that it heals. The figures above are from before messages had twelve frames.
