@@ -20,6 +20,8 @@ An earlier model had compared the policies on a settled night with 144 GB: LRU 3
 | 144 GB on nine, `--policy none` | 94.2% | 27.9% |
 | 576 GB on nine, `--policy none` | 94.2% | 17.6% |
 
+These figures, and all below, are from before lone streams ran fast. With that, the first two rows are 37.6% and 23.1%, and 37.6% and 18.8%.
+
 - **The store keeps no record of its readers.** The model followed each one through every block. Here the edge hands over all positions every 4 s, and the store extrapolates. It lost 0.2 to 0.6 points against the model's nine edges, and no viewer's code calls the store.
 - **No eviction scans.** Blocks stand in 255 lists by the logarithm of their next use. One is ranked again when a stream passes it, when it is next to go, and by a sweep of at most about 20,000 blocks a round.
 - **A claim and a slice are one thing:** a share of the block. So frames in a slow viewer's queue are still inside the bound.
@@ -36,7 +38,8 @@ Closing the stream at its server, and opening it again where the memory ends, wo
 So the stream stays open, and one order names the first frame that the server must send. The server's clock runs on, so it resumes by itself, on time and with no burst.
 It also counts the seconds that it passed over, so the headline figure is still the servers' own count. A server of 0.6.0 should ignore the order and send everything, which was not run.
 
-320 random seeds with memory on, over all weathers, broke no promise.
+Of the last 300 random seeds with memory on, over all weathers, none broke a promise. Before that, seed 1131 sent a viewer 5.2% too many frames as their edge began to drain, with memory on and not off.
+It passed once held streams repeated a message's wait. Whether that was its cause was not established.
 
 ## Real processes
 
@@ -49,6 +52,13 @@ Stored video of 1.5 Mbit/s over TLS, with the `study` habit, on two or three res
 | The first on two edges with 0.8 GB. A stream server is killed at 38 s and an edge at 50 s | 310 victims went on within 376 ms | |
 
 The second is more than a tenth off. It has 2.4 s of video for each stream, which is less than a stream sets aside. It ran before blocks were ranked after their last frame is sent, which moved the simulator to 41.6%.
+
+| An edge's processor seconds, with one thread, by turns | Memory off | On |
+|---|---|---|
+| The 600 viewers on one lecture, for 120 s. 29% of streams come from memory | 23.6 | 24.5 |
+| 600 viewers over the catalogue, for 40 s, while 0.5 GB fill. 5% come from memory | 6.8, 7.4, 7.2 | 9.3, 9.0, 9.2 |
+
+**The aim was a tenth more at most, and an edge that is filling misses it,** by costing 28% more. It copies every frame, into pages that it has never touched. Which of the two costs more was not measured, and huge pages were not tried.
 
 ## Against nginx
 
