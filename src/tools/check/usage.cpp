@@ -11,6 +11,7 @@ void Usage::add_sighting(StreamId stream, const Sighting& sighting) {
 void Usage::add(const Usage& other) {
   playing.add(other.playing);
   payload_bytes.add(other.payload_bytes);
+  messages.add(other.messages);
   for (const auto& [key, group] : other.groups) {
     groups[key].playing.add(group.playing);
     groups[key].starts.add(group.starts);

@@ -24,6 +24,7 @@ struct Usage {
 
   Series playing;
   Series payload_bytes;              // Received over the last hop.
+  Series messages;                   // Of frames.
   std::map<GroupKey, Group> groups;  // Of the tracked lectures.
   boost::unordered_flat_map<StreamId, Sighting> streams;
 

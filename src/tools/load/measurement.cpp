@@ -43,6 +43,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage::Group, playing, starts)
 static void to_json(nlohmann::json& out, const Usage& usage) {
   out = {{"playing", usage.playing},
          {"payload_bytes", usage.payload_bytes},
+         {"messages", usage.messages},
          {"groups", usage.groups},
          {"streams", nlohmann::json::array()}};
   nlohmann::json& streams = out["streams"];
@@ -54,6 +55,7 @@ static void to_json(nlohmann::json& out, const Usage& usage) {
 static void from_json(const nlohmann::json& in, Usage& usage) {
   in.at("playing").get_to(usage.playing);
   in.at("payload_bytes").get_to(usage.payload_bytes);
+  in.at("messages").get_to(usage.messages);
   in.at("groups").get_to(usage.groups);
   for (const nlohmann::json& row : in.at("streams")) {
     usage.add_sighting(row.at(0), {{row.at(1), row.at(2)}, row.at(3), row.at(4)});

@@ -151,6 +151,8 @@ class ReportBuilder {
 
   Report span(Duration from, Duration to) const {
     Report report{{"from", to_seconds(from)}, {"to", to_seconds(to)}};
+    report["messages_per_viewer_second"] = ratio(findings_.usage.messages.sum(from, to) * kMicros,
+                                                 findings_.usage.playing.sum(from, to));
     report.update(usage(streams(), findings_.usage.playing, from, to));
     const double origin = streams().sum(from, to) - run_.servers.memory_streams.sum(from, to);
     report["origin_streams_per_playing_viewer"] =

@@ -88,6 +88,9 @@ void print_streams(const Report& report, std::ostream& output) {
              report["streams_counted_by"].get<std::string>(), count(report["peak_streams"]),
              megabytes(report["bytes"]["stream_servers"]),
              megabytes(report["bytes"]["sent_by_edges"]), megabytes(report["bytes"]["last_hop"]));
+  if (const Report& messages = report["messages_per_viewer_second"]; !messages.is_null())
+    fmt::print(output, "Messages of frames for each second played: {:.1f}.\n",
+               messages.get<double>());
   const Report& origin = report["origin_streams_per_playing_viewer"];
   if (!origin.is_null() && origin != report["streams_per_playing_viewer"]) {
     fmt::print(output,
