@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -133,6 +134,36 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
             self.cluster.start()
             self.cluster.run("lectures", "restored")
         self.assertGreater(self.ingest(), lost)
+
+    def check_ids_while_frozen(self, roles):
+        self.lecture()
+        backup = self.back_up()
+        children = [int(pid) for file in Path(f"/proc/{self.cluster.up.pid}/task").glob("*/children") for pid in file.read_text().split()]
+        frozen = [pid for pid in children if roles & set(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:2])]
+        self.assertGreaterEqual(len(frozen), len(roles))
+
+        def kept():
+            lost = self.ingest()
+            self.put_back(backup)
+            return self.ingest() > lost
+
+        try:
+            for pid in frozen:
+                os.kill(pid, signal.SIGSTOP)
+            # On a crowded machine the others may be silent for a second too.
+            self.assertTrue(kept() or kept(), "the id was used again")
+        finally:
+            for pid in frozen:
+                os.kill(pid, signal.SIGCONT)
+            self.cluster.stop()
+            self.cluster.start()
+            self.cluster.run("lectures", "restored")
+
+    def test_only_the_director_answers_and_keeps_an_id(self):
+        self.check_ids_while_frozen({"edge", "stream"})
+
+    def test_the_director_is_silent_and_the_others_keep_an_id(self):
+        self.check_ids_while_frozen({"director"})
 
     def check_the_folders_of_units(self, lost):
         """The settings name no `data`, as in the package."""
@@ -465,6 +496,8 @@ class InABucket(InAFolder):
     test_three_runs_after_a_restore_open_nothing_at_an_edge_with_an_old_copy = None  # Only folders have copies.
     test_a_restore_opens_nothing_after_any_number_of_closings = None  # It copies folders.
     test_nothing_is_written_where_no_node_answers_or_has_its_disk = None
+    test_only_the_director_answers_and_keeps_an_id = None  # Writers tell the nodes alike.
+    test_the_director_is_silent_and_the_others_keep_an_id = None
     test_a_backup_that_lacks_its_identity_opens_nothing = None  # A bucket's log has it too.
     test_an_edit_of_a_backup_opens_nothing_that_was_hidden_since = None  # Only a folder can be edited apart.
     test_a_closing_in_a_backup_opens_nothing_that_was_hidden_since = None

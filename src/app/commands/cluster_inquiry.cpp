@@ -108,8 +108,12 @@ void ClusterInquiry::tell_taken(LectureId id) {
   if (config_.cluster.directors.empty()) return;
   try {
     const Time began = net::EventLoop::now();
-    const bool told = began >= rest_until_ && hear(config_, edges_and_stream_servers(config_),
-                                                   began < tells_in_haste_until_, id);
+    const bool worth_trying = answered_ || began >= rest_until_;
+    const bool told = worth_trying && hear(config_, edges_and_stream_servers(config_),
+                                           began < tells_in_haste_until_, id);
+    // It has no disk, but answers the next writer, and tells the nodes when they return.
+    if (worth_trying && !told)
+      answered_ = hear(config_, config_.cluster.directors, true, id).has_value();
     if (const Time now = net::EventLoop::now(); now - began >= EditionInquiry::kPatience)
       tells_in_haste_until_ = now + kRestAfterSilence;
     if (told || unheard_ == Unheard::kRefuse) return;
@@ -124,6 +128,7 @@ Editions ClusterInquiry::ask() {
   if (const Time began = net::EventLoop::now(); began >= rest_until_) {
     try {
       auto known = ask_for_editions(config_);
+      answered_ = known.has_value();
       if (!known && unheard_ != Unheard::kRefuse) known = remembered_here(config_);
       if (known) {
         // A director that has just started may know less than the last.

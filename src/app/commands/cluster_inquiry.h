@@ -34,6 +34,7 @@ class ClusterInquiry final : public media::ClusterKnowledge {
   std::atomic<LibraryId> library_ = 0;
   std::mutex mutex_;
   std::optional<Editions> heard_;
+  bool answered_ = false;  // By any node, the last time.
   Time rest_until_{};
   Time tells_in_haste_until_{};
 };

@@ -18,7 +18,7 @@ class EditionInquiry final : public LinkHandler {
 
   explicit EditionInquiry(Network& network) : network_(network) {}
 
-  // An edge or a stream server can also be told of an id that has just been `taken`.
+  // They can also be told of an id that has just been `taken`.
   void ask(const std::vector<Address>& nodes, LectureId taken = 0);
   void hang_up();
   bool awaits_some() const { return !links_.empty(); }

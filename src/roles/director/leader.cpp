@@ -69,7 +69,7 @@ void Leader::drop(Time now, LinkId link) {
 void Leader::on_message(Time now, LinkId link, Encoding /*encoding*/, std::string_view message) {
   const auto peer = peers_.find(link);
   if (peer == peers_.end()) return;
-  if (EditionInquiry::is_question(message)) return answer_inquiry(now, link);
+  if (EditionInquiry::is_question(message)) return answer_inquiry(now, link, message);
   control::ToDirector parsed;
   if (parsed.ParseFromArray(message.data(), static_cast<int>(message.size())) &&
       take(now, link, peer->second, parsed)) {
@@ -219,13 +219,14 @@ void Leader::publish(const MapDelta& delta) {
 }
 
 // That there is no library yet is known only once a node that reads it has reported.
-void Leader::answer_inquiry(Time now, LinkId link) {
+void Leader::answer_inquiry(Time now, LinkId link, std::string_view question) {
   const bool informed =
       editions_.known().library != 0 || std::ranges::any_of(peers_, [](const auto& entry) {
         const Peer& peer = entry.second;
         return peer.reported && (peer.role == NodeRole::kEdge || peer.role == NodeRole::kStream);
       });
   if (!taken_over_ || !informed) return drop(now, link);
+  editions_.take({.highest_lecture = EditionInquiry::taken_in(question)});
   network_.send(link, Encoding::kBinary, EditionInquiry::answer(editions_.known()));
 }
 

@@ -69,7 +69,7 @@ class Leader : public LinkHandler {
   void answer(Time now, LinkId link, Peer& peer);
   const Bytes& encoded_map();
   void publish(const MapDelta& delta);
-  void answer_inquiry(Time now, LinkId link);
+  void answer_inquiry(Time now, LinkId link, std::string_view question);
   void send_editions(const Bytes& bytes);
   void pass_claims_on();
   void drop(Time now, LinkId link);
