@@ -20,6 +20,9 @@ constexpr Duration kLongestUnbrakedLead = 90ms;
 // those, but the median gap times the viewers a stream goes as the inverse square of that ratio. It
 // is about 15 s near the bound of `brief`, and from this many seconds there is room to spare.
 constexpr double kEasySpacing = 30;
+// The largest audiences are nearest to the bound, so there a crowd earns no more lead than this
+// many.
+constexpr std::size_t kMostViewersNearTheBound = 16;
 // Newcomers have not merged yet, so an audience that is this much above its recent mean looks
 // denser than it will be. The promise is for steady load, and their edge is busy greeting them.
 constexpr double kGrowing = 1.1;
@@ -54,6 +57,7 @@ void Batching::observe(Lineup& lineup) {
 // chases there are cut short by a pause or a seek.
 Duration Batching::lead(const Lineup& lineup, const Stream& stream) const {
   const auto worth = [this](double unit, std::size_t viewers, double room) {
+    if (ease_ < 1) viewers = std::min(viewers, kMostViewersNearTheBound);
     return from_seconds(unit * ease_ * std::sqrt(viewers * std::max(room, 0.0)));
   };
   const double ahead = stream.ahead != nullptr ? lineup.gap_ahead(stream) : 0;

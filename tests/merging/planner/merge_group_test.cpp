@@ -154,6 +154,18 @@ TEST_F(MergeGroupTest, AShortChaseHasLongMessagesIfItJoinsACrowd) {
   EXPECT_NEAR(steers_[1].drift, 0.043, 1e-3);
 }
 
+TEST_F(MergeGroupTest, NearThePromisedFractionACrowdEarnsNoLongerMessages) {
+  const auto chasers_batch = [&](std::size_t viewers) {
+    group_ = std::make_unique<MergeGroup>(PlannerSettings{}, kFrames, kNormalSpeed);
+    group_->add(kStart, 1, 1000, viewers);
+    group_->add(kStart, 2, 1007, viewers);
+    advance(0s);
+    return steers_[1].batch;
+  };
+  EXPECT_EQ(chasers_batch(60), 4);
+  EXPECT_EQ(chasers_batch(200), 12);
+}
+
 TEST_F(MergeGroupTest, AStreamWithNoMergeInSightRunsFastUnlessItHasNoBrake) {
   const auto course = [&](double bytes_per_second, const Needs& needs) {
     group_ = std::make_unique<MergeGroup>(for_video({}, bytes_per_second), kFrames, kNormalSpeed);
