@@ -55,7 +55,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [Lossy links to distant stream servers refuse starts of real video](lossy-links-refuse-starts.md) | open |
 | [An audience in three renditions passes the tightest bound on streams](mixed-renditions-pass-the-bound.md) | open |
 | [`<i>` in an MP4 subtitle track is shown as text](mp4-track-tags-shown.md) | no bug |
-| [After a loss of data under slow clocks, an earlier press of Play goes first](old-rank-beats-slow-clocks.md) | open. Release 0.6.0 kept the order |
+| [Nodes on one machine each booked the same idle cores](nodes-book-the-same-cores.md) | partly fixed |
 | [With one of three replicas dead, an interrupted `replace` and an orderly restart stopped the shard](open-vote-stops-orderly-restart.md) | fixed, if both replicas had voted |
 | [An overload outlasted its cause](overload-outlasts-its-cause.md) | partly fixed |
 | [An edge's own stalls marked its viewers' paths as rough](own-stalls-mark-paths-rough.md) | partly fixed |
@@ -63,10 +63,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [In a tab that was open at an erasure, a later sitting was dropped if it ended during a stall of the store](pause-after-erasure-is-dropped.md) | fixed, for players that send `stamp` |
 | [Two differences between the players, and what nobody had tried in a browser](players-differ.md) | no bug |
 | [After a proxy's restart, viewers wait for their handshakes](proxy-restart-waits-for-handshakes.md) | open |
-| [A place that was pushed out can return, and push out a later one](pushed-out-place-returns.md) | open |
+| [A place that was pushed out could return, and push out a later one](pushed-out-place-returns.md) | fixed, but for a limit: a restore or a lagging replica can still swap the two |
 | [A restore that asked about clocks left used links open](question-leaves-links-open.md) | fixed, and in no release |
-| [A restore can reuse the id of a lecture that no node had seen](restore-reuses-id-that-no-node-saw.md) | open |
-| [After an outage of the store, a paused tab's retry brought back a replaced place](retried-pause-revives-place.md) | fixed, but for a retry that comes after 16 later places were left |
+| [A restore reused the id of a lecture that no node had seen](restore-reuses-id-that-no-node-saw.md) | fixed, but for a limit: a lecture that is added and lost while its writer reaches no node and no node's disk, which takes `--not-restored` |
+| [After an outage of the store, a paused tab's retry brought back a replaced place](retried-pause-revives-place.md) | fixed, but for a limit: a retry that comes after 16 later places were left |
 | [A rush is refused slots that merges have just freed](rush-refused-just-freed-slots.md) | open |
 | [A newcomer is refused for slots long after the faults](seed-1202537.md) | not reproduced |
 | [Viewers go back while three returned replicas wait for a fourth](seed-1402572.md) | fixed, in the checker |
@@ -88,7 +88,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [A launch's token stayed in the browser's history](token-stays-in-history.md) | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too |
 | [Two rate violations among 5,000 viewers of real video](two-unexplained-violations-of-real-video.md) | open, and not traced |
 | [A waiting crowd on a slow link delays a failure's victims](waiting-crowd-delays-victims.md) | open |
-| [A replica that wakes from a freeze can bring back replaced places](woken-replica-revives-places.md) | open |
+| [A replica that woke from a freeze brought back replaced places](woken-replica-revives-places.md) | fixed, but for a limit: two viewings that continue from different frames of a third, and save in the other order to a replica that lags |
 | [A young audience in zones passes the bound on streams](young-audience-in-zones-passes-bound.md) | open |
 
 ## Limits of the design
@@ -106,7 +106,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [An unused link waits at an edge that is cut off](K50-unused-link-waits-in-a-cut.md) | a limit. Otherwise open, by design |
 | [The upgrade from 0.4.0 stops saving](K68-upgrade-stops-saving.md) | a limit |
 | [A player that sped up from its buffer without a yes stood still for good](old-player-speed-stalls.md) | a limit of the player of 0.3.1. Otherwise fixed in today's players. Open for those of 3915fcf |
-| [A lagging replica, or an edge that has just started with a wrong clock, can put the earlier place first](one-write-can-misorder-places.md) | a limit of saving in one write. Release 0.6.0 kept the order, with up to four writes |
+| [After a loss of data under slow clocks, an earlier press of Play goes first](old-rank-beats-slow-clocks.md) | a limit. Release 0.6.0 kept the order |
+| [A lagging replica, or an edge that had just started with a wrong clock, can put the earlier place first](one-write-can-misorder-places.md) | a limit of saving in one write, for the replica. Fixed for the edge's clock. Release 0.6.0 kept the order, with up to four writes |
 | [A key of the operator's own that looks cut short stops an upgraded node](own-key-stops-upgrade.md) | a limit. Otherwise partly fixed |
 | [After an upgrade, old summaries stayed but `export` hid them](upgrade-keeps-expired-summaries.md) | a limit. Otherwise partly fixed |
 | [The upgrade from 0.5.0 voids links to copies](upgrade-voids-download-links.md) | a limit of links from 0.5.0, which last six hours. Otherwise fixed, except for a resumed download that proves nothing |
@@ -341,6 +342,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [After a look further on, the saved place was behind the bookmark](glance-hides-offer.md)
 - [A glance pushed out the first place, where more than four were stored](glance-unseats-first-place.md)
 - [Four looks at search results erased the place that was watched to](glances-erase-watched-place.md)
+- [After a second cut from the store, an edge asked a dead relay for a whole shard](good-relays-stay-in-doubt.md)
 - [Twenty frames that are all in the window block Play](grid-of-frames-blocks-play.md)
 - [A client that had shut its sending half got no answer](half-closed-gets-no-answer.md)
 - [`halt` messages grew the edge without bound](halts-grow-edge.md)

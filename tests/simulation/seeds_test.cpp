@@ -51,6 +51,11 @@ TEST(Simulation, ABookedViewerKeepsTheirSlotOnAServerOfTen) {
   expect_a_good_run(6300, Weather::kTenSlots);
 }
 
+// Relays that had served in an earlier cut were held in doubt, so a dead one was asked three times.
+TEST(Simulation, ASecondCutFromTheStoreSendsNobodyBack) {
+  expect_a_good_run(908, Weather::kDisaster);
+}
+
 TEST(KnownBug, AVictimsSaveWaitsBehindAnEarlierOneWithNoQuorum) {
   RunResult result;
   for (std::uint32_t number = 0; number < 20 && result.problems.empty(); ++number) {

@@ -215,6 +215,8 @@ void Caller::take_over(Time now, const Address& address, LinkId scout) {
   recall_scouts(line);
   if (!relay.empty() && !line.relayed())
     spdlog::warn("store: {} is in reach only through a relay", address);
+  // The direct way is back, and the relay did its job to the end.
+  if (relay.empty()) relays_asked_.erase(line.relay);
   line.relay = relay;
   line.relays_tried = {relay};
   line.redialled = now;
