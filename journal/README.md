@@ -205,7 +205,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [CI's budget](ci-budget.md) | The sanitized tests share the fuzzers' build, and a quick check follows the build's graph |
 | [The end of a run](the-end-of-a-run.md) | Stopping a crowd within 1.5 s overloaded the machine, so stops are spread |
 | [Tests that failed by chance](failures-by-chance.md) | What made each fail, and its margin now |
-| Tests that changed with [rows](changed-tests-core.md) | And with [stored data](changed-tests-data.md), [the players](changed-tests-players.md), [the models](changed-tests-proof.md), [founding](changed-tests-founding.md), [closed defaults](changed-tests-doors.md), [ingest](changed-tests-ingest.md), [sick nodes](changed-tests-sick.md), [going back](changed-tests-wrong-answers.md) and [renewals](changed-tests-answers.md) |
+| Tests that changed with [rows](changed-tests-core.md) | And with [stored data](changed-tests-data.md), [the players](changed-tests-players.md), [the models](changed-tests-proof.md), [founding](changed-tests-founding.md), [closed defaults](changed-tests-doors.md), [ingest](changed-tests-ingest.md), [sick nodes](changed-tests-sick.md), [going back](changed-tests-wrong-answers.md), [long messages in simulations](changed-tests-sims.md) and [renewals](changed-tests-answers.md) |
 | [A second reading of those](second-reading-of-tests.md) | Which are weaker, and what they lost |
 | Independent trials of [rows](testing-rows.md) and of [libraries, links and ingest](testing-doors.md) | Eleven bugs, of which eight were mended |
 

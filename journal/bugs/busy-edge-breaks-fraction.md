@@ -1,6 +1,6 @@
 # A nearly full edge steers less, and the streams pass the bound
 
-**State:** fixed for a full link, and open for a full core
+**State:** fixed in simulation, narrowly. The real programs were not measured again
 **Cost:** streams, and on that core some refusals
 
 Found by an independent tester (a model). With 4,000 viewers of `brief` on one edge core, or on a link that was 88% booked, the worst minute took 103 to 111% of promise 5's bound. With room to spare it took 90%. 3915fcf has the same rule.
@@ -13,7 +13,7 @@ Giving the room to the largest audiences first would not help the tester's edge,
 
 **What helped.** Later, [saving the writes on the largest audiences first](../company.md#a-nearly-full-edge) brought the simulated link to 97%.
 
-**What is left.** A simulated core under 2,500 viewers, in the sixth minute. The real programs were not measured again.
+**A full core** still passed it, as simulated under 2,500 viewers in the sixth minute.
 
 | Booked | Streams, over the bound | Refusals in six minutes |
 |---|---|---|
@@ -23,4 +23,7 @@ Giving the room to the largest audiences first would not help the tester's edge,
 
 `convoy_steering_share` is about a half while that happens.
 
-**Tests.** `KnownBug.AnEdgeWhoseCoreIsNearlyFullPassesTheBoundOfBrief` is expected to fail, by under 5%. `Fraction.AnEdgeThatIsNearlyFullKeepsTheBoundOfBrief` has the link. Both check that no other promise breaks.
+Messages of up to twelve frames and fewer beats then made the same viewers cheaper. The core of the last row takes 97.9 to 98.4% of the bound with three seeds, and refuses about 300.
+Cores that are 7, 14 and 21% slower take 99.1, 99.4 and 99.0%, with 648, 2,157 and 5,171 refusals (one run each). So it is not just that the core has more room.
+
+**Tests.** `Fraction.AnEdgeWhoseCoreIsNearlyFullKeepsTheBoundOfBrief` has the core. `Fraction.AnEdgeThatIsNearlyFullKeepsTheBoundOfBrief` has the link. Both check that no other promise breaks.

@@ -14,4 +14,5 @@ Any count of other machines' slots is old when it is used. Holding every such st
 
 **So the audit's `burst` can still fail** by this alone. Its limit is unchanged.
 
-**Test.** `KnownBug.ARushIsRefusedSlotsThatMergesHaveJustFreed` is expected to fail. It also checks that 97% of the newcomers' slots are taken at each refusal, that no promise breaks, and that the whole rush plays 3 s later.
+**Test.** `KnownBug.ARushIsRefusedSlotsThatMergesHaveJustFreed` is expected to fail. It also checks that 97% of the newcomers' slots are taken at each refusal, that no promise breaks, that nobody is refused after the rush, and that all play once the longest wait is over.
+That is 4.5 s: an edge calls those who wait only when others leave its list, so its last may wait beside free slots.

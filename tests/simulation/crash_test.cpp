@@ -1,3 +1,4 @@
+#include "merging/planner/settings.h"
 #include "simulation/scenario.h"
 
 namespace convoy::testing {
@@ -70,7 +71,14 @@ TEST_P(Crash, OfAStreamServerIsMendedInASecondWithNoReconnect) {
   finish_with_no_harm_to(busy.simulation, {busy.crowd, busy.others});
   const check::Verdict verdict = busy.simulation.verdict(busy.crowd);
   EXPECT_EQ(verdict.victims, GetParam().victims);
-  EXPECT_LE(verdict.recovery.max, 1s);
+  const check::Findings& findings = busy.simulation.findings(busy.crowd);
+  for (const check::Outage& outage : findings.outages) {
+    ASSERT_NE(outage.services.back().stream_server, server.name());
+    ASSERT_LE(outage.services.back().from, kFault + 1s);
+  }
+  // Its first frame may come later only to those who have the frames before it to show.
+  const bool froze = findings.freezes.max(kFault, kEnd) > 0;
+  EXPECT_LE(verdict.recovery.max, 1s + (froze ? 0s : kLongestLead));
   EXPECT_EQ(total(busy.cluster, &EdgeStats::recovered), 0);
   EXPECT_LE(busy.simulation.peak_streams(kFault, kEnd), busy.streams_before + kNewcomers);
 }

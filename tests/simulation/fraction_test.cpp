@@ -1,9 +1,7 @@
 // The fifth promise on a real edge. tests/tools/sim judges the planner alone.
 
-#include <gtest/gtest-spi.h>
-
-#include "simulation/scenario.h"
 #include "tools/check/fraction.h"
+#include "simulation/scenario.h"
 #include "tools/trace/workload.h"
 
 namespace convoy::testing {
@@ -39,11 +37,8 @@ TEST(Fraction, AnEdgeThatIsNearlyFullKeepsTheBoundOfBrief) {
   EXPECT_LE(share_of_the_bound([](Machine& edge) { edge.set_link(kLinkRate, kLinkRate); }), 1);
 }
 
-// Admission books 85% of the core.
-TEST(KnownBug, AnEdgeWhoseCoreIsNearlyFullPassesTheBoundOfBrief) {
-  const double share = share_of_the_bound([](Machine& edge) { edge.set_core({43e-6, 0}); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(share, 1), "share");
-  EXPECT_LT(share, 1.05);
+TEST(Fraction, AnEdgeWhoseCoreIsNearlyFullKeepsTheBoundOfBrief) {
+  EXPECT_LE(share_of_the_bound([](Machine& edge) { edge.set_core({43e-6, 0}); }), 1);
 }
 
 }  // namespace

@@ -32,22 +32,26 @@ TEST(KnownBug, ARushIsRefusedSlotsThatMergesHaveJustFreed) {
   constexpr std::uint64_t kForNewcomers = 19 * 50;
   constexpr int kLoners = 820;
   constexpr int kRush = 1500;
+  constexpr Duration kRushEnd = 3400ms;
+  // An edge names a wait of up to 3 s, and a player that nobody calls adds up to half of that.
+  constexpr Duration kAllPlay = kRushEnd + 4500ms + 100ms;
   Simulation simulation(kSeed, {.edges = 12, .stream_servers = 20, .slots = 50});
   Cluster& cluster = simulation.cluster();
   TraceBuilder lone(kSeed, "lone");
   lone.add_loners(kLoners, 1s, 2s, 100);
-  const std::size_t loners = simulation.add({lone.build(), 7s});
+  const std::size_t loners = simulation.add({lone.build(), kAllPlay + 500ms});
   TraceBuilder builder(kSeed);
   Random random(kSeed);
   for (int viewer = 0; viewer < kRush; ++viewer)
-    builder.add_cohort(1, random_between(random, 3s, 3400ms), 0, 0);
-  const std::size_t rush = simulation.add({builder.build(), 7s});
+    builder.add_cohort(1, random_between(random, 3s, kRushEnd), 0, 0);
+  const std::size_t rush = simulation.add({builder.build(), kAllPlay + 500ms});
 
   std::uint64_t least_taken = kForNewcomers;
   std::map<std::string, std::uint64_t> refusals;
-  for (Duration time = 3s; time < 6500ms; time += 2ms) {
+  for (Duration time = 3s; time < kAllPlay; time += 2ms) {
     simulation.run_until(time);
     if (std::exchange(refusals, simulation.findings(rush).refusals) == refusals) continue;
+    EXPECT_LE(time, kRushEnd + promise::kStart) << "Somebody was refused a second time.";
     std::uint64_t millislots = 0;
     for (const StreamNode& node : cluster.stream_servers)
       millislots += node->server.stats().used_millislots;

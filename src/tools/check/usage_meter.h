@@ -26,6 +26,8 @@ class UsageMeter {
   StreamId stream_ = 0;
   bool in_own_zone_ = false;
   Sighting sighting_;
+  Duration frame_time_{};
+  Duration last_received_{};
   Usage::Group* screen_group_ = nullptr;
   std::optional<Duration> last_shown_;
 };

@@ -110,7 +110,18 @@ TEST_F(SwarmTest, OnlyTheHarnessCanExcuseAStall) {
   start(1);
   use_trace("0,a,play,7,0\n");
   const Swarm& swarm = launch({.end = 40s, .timeshift = 0s});
-  world.run_for(20s);
+  // Just before a message is due, or the last one's frames would cover much of the stall.
+  const auto time_to_next_message = [&] {
+    const std::uint64_t sent = edge->stats().frames_sent;
+    Duration time{};
+    for (; edge->stats().frames_sent == sent && time < 1s; time += 1ms) world.run_for(1ms);
+    return time;
+  };
+  world.run_for(19s);
+  Duration stall = 19s + time_to_next_message();
+  const Duration between_messages = time_to_next_message();
+  world.run_for(between_messages - 40ms);
+  stall += 2 * between_messages - 40ms;
   edge_host.freeze();
   world.run_for(650ms);
   edge_host.wake();
@@ -121,7 +132,8 @@ TEST_F(SwarmTest, OnlyTheHarnessCanExcuseAStall) {
   std::ostringstream text;
   EXPECT_EQ(print_report(make_report(run, {}), false, text), 1);
   EXPECT_THAT(text.str(), HasSubstr("BROKEN"));
-  const Report excused = make_report(run, {.faults = {parse_fault("20:freeze:edge-1", run)}});
+  const std::string fault = std::to_string(to_seconds(stall)) + ":freeze:edge-1";
+  const Report excused = make_report(run, {.faults = {parse_fault(fault, run)}});
   EXPECT_EQ(print_report(excused, true, text), 0) << excused["examples"];
 }
 

@@ -1,0 +1,17 @@
+# Simulations changed with long messages
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `Crash.OfAStreamServerIsMendedInASecondWithNoReconnect` | The new server's first frame arrives within 1 s | Every victim has the new server within 1 s. So must its first frame arrive, unless no screen froze: then it may come 440 ms later | Cut inwards, the new server came after 0.82 s. But viewers had just had twelve frames, so the next message was due at 1.17 s, and left on time |
+| `KnownBug.ARushIsRefusedSlotsThatMergesHaveJustFreed` | All play 3.1 s after the rush | Nobody is refused later than 0.5 s after it, and all play 4.6 s after it | **Later than before.** An edge names a wait of up to 3 s, and a player adds up to half. So it failed under 5 of 9 shifts, before long messages too. A second refusal was allowed, and no longer is |
+| `SwarmTest.OnlyTheHarnessCanExcuseAStall` | The edge freezes for 650 ms at 20 s | For as long, 40 ms before a message is due | The frames in hand covered that stall, so there was nothing to excuse |
+| `KnownBug.AnEdgeWhoseCoreIsNearlyFullPassesTheBoundOfBrief` | Expected to fail, by under 5% | `Fraction.AnEdgeWhoseCoreIsNearlyFullKeepsTheBoundOfBrief` must pass | [Mended](bugs/busy-edge-breaks-fraction.md), with three seeds and on three slower cores |
+
+`SwarmTest.RoughTrafficKeepsEveryPromiseAndClientsSeeEveryStream` is unchanged. Clients counted a stream until its last message arrived, which was 1.1% too little, and now count it until the last frame is due.
+
+## Second readings
+
+| Change | Verdict |
+|---|---|
+| [`AWaitingCrowdOnASlowLinkDelaysVictims`](changed-tests-beats.md) | Sound. The old seeds still run, and further ones have the same checks |
+| [`AVictimsSaveWaitsBehindAnEarlierOneWithNoQuorum`](changed-tests-beats.md) | Sound. It stops at the first run with any problem, so it skips no other problem, and it fails if the bug is mended |
