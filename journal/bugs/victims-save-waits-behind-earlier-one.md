@@ -7,6 +7,6 @@ Seed 12 found it. A viewer sought just before a failed handover, while the store
 
 **Cause.** An edge wrote one save of a viewing at a time. The one that came with the recovery waited for the earlier one's `no_quorum`, and then took a second of its own.
 
-**Fix.** Rows merge in any order, so a recovery's save is written at once. [Seed 77019221](seed-77019221.md) is a like case that this does not mend.
+**Fix.** Rows merge in any order, so a recovery's save is written at once. [Seed 77019221](seed-77019221.md) is a like case, with a fix of its own.
 
 **Test.** Seed 12 of `Random/Seeds`, which failed before.

@@ -56,15 +56,12 @@ TEST(Simulation, ASecondCutFromTheStoreSendsNobodyBack) {
   expect_a_good_run(908, Weather::kDisaster);
 }
 
-TEST(KnownBug, AVictimsSaveWaitsBehindAnEarlierOneWithNoQuorum) {
-  RunResult result;
-  for (std::uint32_t number = 0; number < 20 && result.problems.empty(); ++number) {
+// It needs a routine save on its way as an edge is briefly cut off, which most courses have.
+TEST(Simulation, AStalledScreenDoesNotWaitOutNoQuorumTwice) {
+  for (std::uint32_t number = 0; number < 4; ++number) {
     const OtherCourse course(number);
-    result = run_seed(77019221, Weather::kNoQuorum);
+    expect_a_good_run(77019221, Weather::kNoQuorum);
   }
-  EXPECT_THAT(result.problems, ::testing::Not(::testing::IsEmpty()));
-  EXPECT_THAT(result.problems, ::testing::Each(::testing::ContainsRegex(
-                                   R"(no frame for 3\.[01].. s after the failure at 18\.539 s)")));
 }
 
 TEST(Simulation, ASeedAlwaysGivesTheSameRun) {

@@ -1037,6 +1037,25 @@ TEST_F(Saving, AFirstSaveWithNoQuorumIsRefusedInTime) {
   EXPECT_EQ(client.told<wire::Unsaved>().at(0).reason, wire::UnsavedReason::kNoQuorum);
 }
 
+TEST_F(Saving, ASaveThatAScreenAwaitsBehindOneWithNoQuorumIsWrittenAsAVictims) {
+  Client& client = watch_and_save(100);
+  const auto urgency_behind_another = [&](wire::Save save) {
+    client.save(200);
+    save.sequence = ++client.sequence;
+    client.send(save);
+    world.run_for(3 * PositionStore::kWriteDeadline);
+    return store.urgency;
+  };
+  using enum PositionStore::Urgency;
+  EXPECT_NE(urgency_behind_another({.position = 210, .awaited = true}), kVictim);
+  store.quorum = false;
+  EXPECT_EQ(urgency_behind_another({.position = 210, .awaited = true}), kVictim);
+  EXPECT_NE(urgency_behind_another({.position = 210}), kVictim);
+  wire::Save last{.position = 210, .awaited = true};
+  last.paused_ago = 0s;
+  EXPECT_NE(urgency_behind_another(last), kVictim);
+}
+
 TEST_F(Saving, WithoutAQuorumContinuingIsRefusedNotGuessed) {
   watch_and_save(100);
   store.quorum = false;

@@ -6,6 +6,11 @@
 #include "roles/edge/viewers/intent.h"
 
 namespace convoy {
+namespace {
+
+bool holds_screen(const DatedSave& dated) { return dated.save.awaited && !dated.save.paused_ago; }
+
+}  // namespace
 
 PositionWriter::PositionWriter(Time now, PositionStore& store, PositionKey key,
                                std::uint64_t viewing, Answer answer)
@@ -51,6 +56,7 @@ void PositionWriter::begin_next(Time now) {
   busy_ = waiting_.has_value();
   if (!waiting_) return;
   in_hand_ = *std::exchange(waiting_, std::nullopt);
+  if (now < haste_until_ && holds_screen(in_hand_)) in_haste_ = true;
   write(now);
 }
 
@@ -77,6 +83,10 @@ void PositionWriter::finish(std::uint64_t write_number, Time now,
       result.quorum ? saves_.answer(now, in_hand_, result.record ? *result.record : nothing)
                     : wire::Unsaved{in_hand_.save.sequence};
   failure_ = result.failure;
+  // A stalled screen has no time to sit out the outage twice. An edge that was itself cut off gives
+  // tickets for up to a save's time, so the save may have to be repeated.
+  const bool outage = !result.quorum && failure_ == PositionStore::Failure::kNoQuorum;
+  if (outage && waiting_ && holds_screen(*waiting_)) haste_until_ = now + promise::kLongestSave;
   in_haste_ = false;
   // A ticket lapses when the first place moves.
   hurried_ = (hurried_ && waiting_) || std::holds_alternative<wire::Ticket>(answer);

@@ -50,10 +50,12 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   std::uint64_t writes_ = 0;
   PositionStore::Urgency written_as_{};  // The latest of them.
   Time answer_by_ = Time::min();
+  // A save that holds a screen counts as a victim's until then.
+  Time haste_until_ = Time::min();
   PositionStore::Failure failure_{};
   bool busy_ = false;
   bool hurried_ = false;   // Until it has no save left.
-  bool in_haste_ = false;  // Until the save that came with a recovery is answered.
+  bool in_haste_ = false;  // Until a victim's save is answered.
 };
 
 }  // namespace convoy
