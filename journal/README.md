@@ -22,7 +22,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Time-shift](time-shift.md) | A lone viewer halts, and waits for another's stream for as long as their buffer lasts |
 | [Send-ahead](send-ahead.md) | Frames go early in batches, as a debt that the planner repays within 10 s |
 | [A simulator without frames](simulator.md) | `convoy sim` shares the planner, time-shift and placement code, and models the rest |
-| [Long messages](long-messages.md) | Light video goes nine frames a message, paid for by running 1% fast. It replaces the batching of send-ahead |
+| [Long messages](long-messages.md) | Light video goes nine frames a message, paid for by running 1% fast. It replaces the batching of send-ahead. **Replaced** by twelve frames |
+| [Twelve frames](twelve-frames.md) | A stream with no merge in sight runs 2.6% fast, and a message waits for the brake. Thirteen frames lost, and so did long batches of heavy video. [Tests changed](changed-tests-pace.md) |
 | [Fewer beats](fewer-beats.md) | Longer silences for players that ask for them, and rounds that visit few viewers. One tick for all saves lost. [Two tests changed](changed-tests-beats.md) |
 | [Company](company.md) | The edge advises who should halt, and the streams that this saves pay for fewer messages. It has parking's measurement |
 
