@@ -64,7 +64,11 @@ bool Room::troubled() const { return trouble_ >= kBrief; }
 Shortage Room::guard() const { return troubled() ? short_of_ : Shortage::kNone; }
 
 bool Room::look(Time now, const Carried& carried) {
-  if (!totals_) totals_ = at_reading_ = before_trouble_ = {.time = now};
+  if (!totals_) {
+    totals_ = at_reading_ = before_trouble_ = {.time = now};
+    // Otherwise the first reading would span the idle time before this, and make work seem cheap.
+    if (gauges_ != nullptr) gauges_->read(now);
+  }
   const Duration elapsed = now - totals_->time;
   links_.look(now);
   totals_ = {now, totals_->expected + carried.flowing * to_seconds(elapsed),

@@ -99,6 +99,10 @@ void StreamServer::obey(Time now, Edges::value_type& from) {
     release(edge, closed->second);
     edge.streams.erase(closed);
   }
+  // A long turn may have shown that the room is far less, and a whole rush may have waited for it.
+  if (!orders_.open().empty() && !asleep_ && now - next_turn() > kBeat &&
+      !std::exchange(reviewed_early_, true))
+    review_room(now);
   const auto answer = orders_.open().empty() ? nullptr : std::make_shared<Shipment>();
   for (const Open& request : orders_.open()) open(now, edge, request, answer->delivery);
   for (const Pace& pace : orders_.pace()) {
@@ -162,7 +166,7 @@ Time StreamServer::poll(Time now) {
 }
 
 void StreamServer::take_turn(Time now) {
-  review_room(now);
+  if (!std::exchange(reviewed_early_, false)) review_room(now);
   if (!asleep_) note_stall(now);
   opened_this_turn_ = 0;
   ticks_ += 1 + resting_ticks_;

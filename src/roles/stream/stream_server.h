@@ -178,9 +178,10 @@ class StreamServer : public LinkHandler, public Actor {
   Time next_tick_;
   Stall last_stall_;
   std::uint64_t ticks_ = 0;
-  int resting_ticks_ = 0;  // So many from `next_tick_` on are left out.
-  bool asleep_ = true;     // All its links are, so its turns are a roll call apart.
-  bool restless_ = false;  // Something has been pressing since the last turn began.
+  int resting_ticks_ = 0;        // So many from `next_tick_` on are left out.
+  bool asleep_ = true;           // All its links are, so its turns are a roll call apart.
+  bool restless_ = false;        // Something has been pressing since the last turn began.
+  bool reviewed_early_ = false;  // The room, for the turn that is overdue.
   bool warms_links_ = false;
   int opened_this_turn_ = 0;
   StreamServerStats stats_;

@@ -72,6 +72,7 @@ LinkId World::dial(Host& from, const Address& to, LinkHandler& handler, Packet f
   from.links_.emplace(link, &handler);
   pipes_.emplace(link, Pipe{&from, &target});
   pipes_.emplace(link ^ 1, Pipe{&target, &from});
+  pipes_.at(link).carries_orders = dynamic_cast<VideoLinkHandler*>(&handler) != nullptr;
   push(link, std::move(first));
   pipes_.at(link).unheard = target.node_handler_ == nullptr && target.viewer_handler_ == nullptr;
   return link;
@@ -90,7 +91,13 @@ void World::push(LinkId sender, Packet packet) {
   const Duration wait = pipe.unheard ? 0s : pipe.from->machine_.transmit(now_, size);
   const Duration queued = std::min(wait, Machine::kLinkQueue);
   // TCP gives each link a fair share, so one that sends little waits for the queue alone.
-  packet.arrival = now_ + one_way + (size < kLightMessageBytes ? queued : wait);
+  // That holds for an odd full packet too, as when an edge's orders close many streams at once,
+  // since a window is never less than one packet.
+  const bool odd_packet = pipe.carries_orders &&
+                          pipe.bytes + pipe.unacknowledged + size < Machine::kPacketBytes &&
+                          pipe.pushed_bytes + size < pipe.path.packets_sent * kLightMessageBytes;
+  pipe.pushed_bytes += size;
+  packet.arrival = now_ + one_way + (size < kLightMessageBytes || odd_packet ? queued : wait);
   packet.round_trip = 2 * one_way + queued;
   if (packet.kind == Packet::Kind::kViewerDial && pipe.from->tls_) {
     packet.refused = pipe.to->viewer_handler_ == nullptr;

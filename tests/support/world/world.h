@@ -161,6 +161,8 @@ class World {
     bool closed = false;
     bool unheard = false;  // Nothing listened when it was dialled.
     bool printed = false;
+    bool carries_orders = false;  // From an edge to a stream server.
+    std::size_t pushed_bytes = 0;
     PathState path;
     Time last_acknowledged;
   };
