@@ -7,15 +7,17 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | Bug | State |
 |---|---|
 | [Back signed a student out where the browser denies storage](back-signs-out.md) | fixed where [a cookie](../one-time-links.md) can be kept |
+| [A backlog outlasts the shedding, and saves are late](backlog-outlasts-shedding.md) | open |
 | [A blackout of 500 ms between nodes interrupts viewers](blackout-of-500-ms.md) | open |
 | [Browser tests failed with `TEST_BROWSER=firefox`](browser-tests-fail-in-firefox.md) | no fault of the product was found |
-| [A nearly full edge steers less, and the streams pass the bound](busy-edge-breaks-fraction.md) | fixed for a full link, and open for a full core |
+| [A nearly full edge steers less, and the streams pass the bound](busy-edge-breaks-fraction.md) | fixed in simulation, narrowly. The real programs were not measured again |
 | [Links and processors that hold less than they seemed to](capacity-that-vanishes.md) | open |
 | [nginx did not pass over a studio that answered 503 to a POST](changes-never-pass-failing-studio.md) | partly fixed |
 | [An edge whose link has collapsed gives no verdict while its viewers wait for their saves](choked-link-gets-no-verdict.md) | fixed in simulation. No real link was tried |
 | [With eight viewings of one lecture, a place is gone that the storm's checker expects](crowded-storm-drops-a-place.md) | partly fixed |
 | [Draining an edge under a class on slides breaks the rate for good](drain-stacks-key-frames.md) | fixed, but for the window that holds the move |
 | [A tab that is opened from another site's frame is not signed in](frames-new-tab-is-signed-out.md) | open |
+| [A restore reused an id while half of the cluster was silent](half-down-cluster-reuses-id.md) | fixed, but for a limit: an id that only the director has heard is lost with it, unless its command left a note in a node's `data` folder |
 | [A lone edge's halved link stays full, and a few who are shed never hear it](halved-link-strands-viewers.md) | fixed in simulation, and kept in the few real runs that were made. See [the fix](halved-link-strands-viewers.md#the-fix). Those who stay [still lose the rate](K17.md) at first |
 | [Standbys move more often than a first test allowed](heirs-change-often.md) | open |
 | [The last seek of a held arrow key waits behind the lead-ins of the others](held-key-piles-lead-ins.md) | open |
@@ -52,6 +54,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [When slots are lost, the newest viewers are not the first to go](large-audiences-before-earlier-viewers.md) | open |
 | [Three small leftovers of admission](leftovers-of-admission.md) | open |
 | [Zones that keep their students near take more streams than promise 5 allows](listed-zones-merge-apart.md) | open |
+| [A first packet of sound that is said to last long draws a false warning](long-first-sound-packet-warns.md) | open |
 | [Lossy links to distant stream servers refuse starts of real video](lossy-links-refuse-starts.md) | open |
 | [An audience in three renditions passes the tightest bound on streams](mixed-renditions-pass-the-bound.md) | open |
 | [`<i>` in an MP4 subtitle track is shown as text](mp4-track-tags-shown.md) | no bug |
@@ -65,7 +68,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [After a proxy's restart, viewers wait for their handshakes](proxy-restart-waits-for-handshakes.md) | open |
 | [A place that was pushed out could return, and push out a later one](pushed-out-place-returns.md) | fixed, but for a limit: a restore or a lagging replica can still swap the two |
 | [A restore that asked about clocks left used links open](question-leaves-links-open.md) | fixed, and in no release |
-| [A restore reused the id of a lecture that no node had seen](restore-reuses-id-that-no-node-saw.md) | fixed, but for a limit: a lecture that is added and lost while its writer reaches no node and no node's disk, which takes `--not-restored` |
+| [A restore reused the id of a lecture that no node had seen](restore-reuses-id-that-no-node-saw.md) | fixed, but for a limit: a lecture that is added and lost while its writer reaches no node and no node's disk |
 | [After an outage of the store, a paused tab's retry brought back a replaced place](retried-pause-revives-place.md) | fixed, but for a limit: a retry that comes after 16 later places were left |
 | [A rush is refused slots that merges have just freed](rush-refused-just-freed-slots.md) | open |
 | [A newcomer is refused for slots long after the faults](seed-1202537.md) | not reproduced |
@@ -73,7 +76,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [A start is late when a stream server and then its edge go deaf](seed-4401491.md) | not reproduced |
 | [On a full server of ten slots, a booked viewer was let go and stalled](seed-6300.md) | fixed, but for a race between two edges |
 | [Twelve viewers had 7.6% too many frames](seed-719281.md) | partly fixed |
-| [With no quorum, victims of a brief cut went on after 3.1 s](seed-77019221.md) | open |
 | ["Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link](seek-then-play-starts-late.md) | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits |
 | [A zone cannot tell a cut from the other zones' death](severed-or-alone.md) | open |
 | [Edges that share a machine each shook hands on eight threads](shared-machine-greets-with-too-many-threads.md) | partly fixed |
@@ -709,6 +711,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The manual's wait after a restart ended while the edge was dead](restart-wait-ends-early.md)
 - [An edge that restarted with no director kept no reserve](restarted-edge-keeps-no-reserve.md)
 - [A restarted edge sends viewers back before it has reached a healthy, distant store](restarted-edge-sends-viewers-back.md)
+- [A restarted stream server takes a whole waiting crowd](restarted-server-takes-a-rush.md)
 - [While any edge kept restarting, another failure's slots stayed kept](restarting-edge-keeps-slots-reserved.md)
 - [After 500 edits, a restore reused ids](restore-after-500-edits-reuses-ids.md)
 - [Restoring a bucket closed each lecture edited since the backup for 32 s](restore-closes-edited-lectures.md)
@@ -801,6 +804,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [No frame for 3.4 s after an edge froze](seed-708142.md)
 - [No frame on the screen for 1.7 s when an edge froze during play from memory](seed-711061.md)
 - [No frame for 5.4 s after an edge was cut off inwards](seed-713866.md)
+- [With no quorum, victims of a brief cut went on after 3.1 s](seed-77019221.md)
 - [A distant seek is late if the present edge wins it and is cut off before the first frame](seed-800194.md)
 - [Recovery was late when a waking edge reported a quorum that was gone](seed-807981.md)
 - [A distant start is late if a slow edge admits it and is cut off before the first frame](seed-813074.md)
