@@ -9,6 +9,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [Back signed a student out where the browser denies storage](back-signs-out.md) | fixed where [a cookie](../one-time-links.md) can be kept |
 | [A backlog outlasts the shedding, and saves are late](backlog-outlasts-shedding.md) | open |
 | [A blackout of 500 ms between nodes interrupts viewers](blackout-of-500-ms.md) | open |
+| [A burst at a failure cost the rate 20 s later](brake-echoes-a-burst-twice.md) | open |
 | [Browser tests failed with `TEST_BROWSER=firefox`](browser-tests-fail-in-firefox.md) | no fault of the product was found |
 | [A nearly full edge steers less, and the streams pass the bound](busy-edge-breaks-fraction.md) | fixed in simulation, narrowly. The real programs were not measured again |
 | [Links and processors that hold less than they seemed to](capacity-that-vanishes.md) | open |
@@ -92,6 +93,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [A waiting crowd on a slow link delays a failure's victims](waiting-crowd-delays-victims.md) | open |
 | [A replica that woke from a freeze brought back replaced places](woken-replica-revives-places.md) | fixed, but for a limit: two viewings that continue from different frames of a third, and save in the other order to a replica that lags |
 | [A young audience in zones passes the bound on streams](young-audience-in-zones-passes-bound.md) | open |
+| [A young cluster with memory refused newcomers for eight seconds](young-cluster-refuses-for-eight-seconds.md) | open |
 
 ## Limits of the design
 
