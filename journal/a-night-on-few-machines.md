@@ -32,16 +32,16 @@ Both ran `56bba868` in a development build, with TLS, on virtual machines with A
 **The limit is the host's more than the machine's.** On a quiet host an edge carried 60,000 packets a second each way, and gave way only when 10,000 viewers a second stopped on top of that.
 The edge whose host took 28% began to drop packets near 25,000. It was the one with eight cores, so more cores bought nothing. A machine cannot be chosen for its host, so we take half of the lower figure: **12,500 packets a second each way**.
 
-We had guessed that more peers cost more, as a tunnel joins the packets for one peer. Eight generators in place of three changed little: the tunnel sent one packet for every three in both runs.
+We had guessed that more peers cost more, as a tunnel joins the packets for one peer. Eight generators in place of three changed little: the tunnel made one packet of 3.6, against 3.8.
 
 The refusals came after one edge of three was frozen. The other two then held 8,000 to 9,000 viewers on two threads each, and refused for want of processor time while they stated room for 15,000 and more.
 
 | Packets a second for each playing viewer, at an edge | |
 |---|---|
-| Messages to the viewer | 4.9 |
-| The pure acknowledgements of those | 4.5 |
-| Saves and the like, from the viewer, and their acknowledgements | 0.7 |
-| Links to stream servers, where a batch, its reply and that one's acknowledgement are three packets | 0.8 |
+| Messages to the viewer | 4.6 |
+| The pure acknowledgements of those | 4.6 |
+| Saves and the like, from the viewer, and their acknowledgements | 0.8 |
+| Links to stream servers, where a batch, its reply and that one's acknowledgement are three packets | 0.7 |
 
 So a message costs two packets, and nothing else is worth much. The tunnel takes about 7 µs for a packet.
 
