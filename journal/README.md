@@ -224,7 +224,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Towards the full night](towards-the-full-night.md) | Shortened nights at a scale of 1, beside 0.4.0 |
 | [Zones on separate machines](zones-on-separate-machines.md) | A zone's cut and the national night, which both failed |
 | [A run that needs nobody present](planned-faults.md) | Hosts agree on a fault's victim among themselves, and the report names the machine at fault |
-| [Release night on the fewest machines](a-night-on-few-machines.md) | A network's limit in packets, measured stalls replayed, and the night beside 0.6.0 |
+| [Release night on the fewest machines](a-night-on-few-machines.md) | A network's limit in packets, measured stalls replayed, and a night beside 0.6.0, in which both failed |
 | [Counting named durations](named-durations.md) | How they are counted, and that 240 is missed |
 | [Earlier figures](earlier-figures.md) | The full tables of runs that the manual gives in brief |
 | [Zones on one machine](zones-on-one-machine.md) | A namespace for each zone, and every run with a zone's failure |

@@ -61,3 +61,47 @@ Most of its stalls are queues that swell and drain, with a median of 396 ms towa
 
 An overfull window was usually over by one message. A player did not report a message whose delay and length together passed 920 ms, as past mending, so the brake held nothing for it.
 With nine frames a message that is any stall over 560 ms. Nearly all of the 15 that were left followed stalls of over a second.
+
+That change is [not in the product](bugs/long-stall-overfills-a-window.md), and was not in the night below.
+
+## The night
+
+**Neither version passed, and the new one had a third more rate violations.** The aim was a tenth as many. [The manual](../docs/scale.md#at-full-size) has the commands and main figures.
+Each ran once, the new code first, on the same 50 machines, for 111 core-hours together. Twenty were edges, twenty generators, five held 40 stream servers each, and five the store, with directors and etcd on three of those.
+All three faults were made in both, within 8 ms of their times.
+
+| | `cf60423a` | 0.6.0 |
+|---|---|---|
+| Messages a second for each playing viewer, by minute of the rush | 6.5 to 6.9 | 7.3 to 8.6 |
+| Packets a second that edges sent for each playing viewer | 7.5 | 8.7 |
+| The median edge's packets a second each way, by minute | 22,000 to 28,000 | 24,000 to 39,000 |
+| The median edge or generator: busy, and taken by its host | 35%, 17% | 39%, 13% |
+| Stalls that the probe saw, and those held against Convoy | 52,628, 3,161 | 29,287, 1,295 |
+| Violations whose stall was an edge's machine's | 208,641 | 163,606 |
+| A generator's | 204,040 | 148,641 |
+| A stream servers' machine's | 7,331 | 1,195 |
+| With no stall, or one of a single path | 7,328 | 4,480 |
+| Windows with too many frames | 78,850 | 53,379 |
+| Connections opened, and handovers offered | 530,500, 39,303 | 394,087, 26,549 |
+| The fullest edge over the mean, usually | 1.41 | 1.18 |
+| Processor time for each playing viewer, µs a second: edges, stream servers, store | 179, 31, 15 | 176, 36, 16 |
+| The same for the generators | 134 | 163 |
+
+### Why
+
+**We sized it twice too densely.** We took 2.8 messages a second for the new code, which gave 12,500 packets on twenty edges. That figure is the simulator's, for the settled night.
+[Its own page](twelve-frames.md) has 5.2 for a real cluster in the rush, and we did not count them ourselves beforehand. So the networks ran at the load at which a rehearsal's worst machine had stalled, and **the question at the top is still open**.
+At 7.5 packets a viewer, half idle means about 40 edges and 40 generators.
+
+- **Convoy added packets when the networks were late.** [Rough paths get short messages](bugs/delays-make-more-packets.md), and a round trip of 10 ms costs a merging class 18% more. We first blamed one rough viewer for a whole shared stream, but on the emulator that added 2%.
+- **The hosts were busier than in the rehearsals.** Thirty of the forty edges and generators lost a tenth of their time or more in the first run, and 24 in the second. The third minute of the first had 11,298 violations at only 9,400 packets a second, so half idle may not be enough either.
+- **The same machines did not mean the same luck.** The three generators with most violations in the first run were not among the worst eight machines of the second. So these runs neither show nor rule out that the new code is worse.
+  Its further connections and handovers may be an effect of the stalls, or a cause.
+- **2,538 of the new code's 2,600 faults of saving** were late acknowledgements on one generator, nearly all while its paths were held for 3 to 8 s. No stall of the second run reached 4 s.
+- **Leaving sick edges did little.** The director took an edge out for its network four times, for 30 s each. Half of the violations were generators', which no choice of edge avoids, and the other half were spread over many edges.
+
+The outputs were 38 and 31 MiB. The verdicts took 41 and 36 s on twelve cores that other work kept full, so we have not shown the 30 s that we aimed for.
+
+### What to try next
+
+Count the messages of a real rush with a round trip of 10 ms, and size from that. Mend the two bugs above first, as both can be measured on one machine. Then alternate the versions at least twice.

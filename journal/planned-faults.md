@@ -17,7 +17,7 @@ Every host gets the whole plan before the start. All must then hit the same node
 | **Each host stores its own nodes' loads in etcd, and the first choice to be stored holds** | Kept. A fault that follows the loss of etcd's quorum cannot be made |
 
 A planned fault that was not made now leaves the run without a result. Before, such a run could pass.
-The first version started one command for each node, so a host with 100 stream servers made its fault 4.4 s late. With one command for all, faults came within 5 ms.
+The first version started one command for each node, so a host with 100 stream servers made its fault 4.4 s late. With one command for all, faults came within 8 ms.
 
 ## The verdict's time
 

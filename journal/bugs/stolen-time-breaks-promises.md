@@ -4,7 +4,7 @@
 
 **Cost:** time. No night has passed on separate machines
 
-[Two nights](../zones-on-separate-machines.md) showed it. In the second, three machines that lost 34 to 54% of their time were on the path of 90% of the violations.
+[Two nights](../zones-on-separate-machines.md) showed it. In the second, three machines that lost 34 to 54% of their time were on the path of 90% of the violations. [Two later ones](../a-night-on-few-machines.md), on fewer machines, failed too.
 
 **Trace.** In the simulated cluster we took half of one machine's time for 30 s, in random slices, under 200 viewers. The figures are violations.
 
