@@ -9,7 +9,7 @@
 **Cause.** Two delays of 50 ms within 40 s make a path rough, and a rough path gets five frames a message at most. That leaves room for a Wi-Fi outage. But where the delays come from a queue
 that has too many packets already, it lengthens the queue. In that rush, 52 to 76% of the paths between edges and generators had two delays of over 60 ms in a span of 40 s.
 
-On the emulator, holding each link for 100 ms every second raised the packets of mostly lone viewers by 26%, at `cf60423a`. A class that was merging gained only 2% from that, but 18% from a round trip of 10 ms.
+On the emulator, holding each link for 100 ms every second raised the packets of mostly lone viewers by 26%, at `cf60423a`. A class that was merging gained only 2% when three links in five were held so, but 18% from a round trip of 10 ms.
 These are one run each, with about 1,000 viewers. They do not show how many of the night's stalls the added packets caused.
 
 **A cure to try.** An edge can tell a shared queue from a viewer's own link, as many of its viewers are late at the same moments. It should take such delays off their reports, as it does [its own](own-stalls-mark-paths-rough.md).
