@@ -16,6 +16,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [nginx did not pass over a studio that answered 503 to a POST](changes-never-pass-failing-studio.md) | partly fixed |
 | [An edge whose link has collapsed gives no verdict while its viewers wait for their saves](choked-link-gets-no-verdict.md) | fixed in simulation. No real link was tried |
 | [With eight viewings of one lecture, a place is gone that the storm's checker expects](crowded-storm-drops-a-place.md) | partly fixed |
+| [A network that delays packets is sent more of them](delays-make-more-packets.md) | open |
 | [Draining an edge under a class on slides breaks the rate for good](drain-stacks-key-frames.md) | fixed, but for the window that holds the move |
 | [A tab that is opened from another site's frame is not signed in](frames-new-tab-is-signed-out.md) | open |
 | [A restore reused an id while half of the cluster was silent](half-down-cluster-reuses-id.md) | fixed, but for a limit: an id that only the director has heard is lost with it, unless its command left a note in a node's `data` folder |
@@ -56,6 +57,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [Three small leftovers of admission](leftovers-of-admission.md) | open |
 | [Zones that keep their students near take more streams than promise 5 allows](listed-zones-merge-apart.md) | open |
 | [A first packet of sound that is said to last long draws a false warning](long-first-sound-packet-warns.md) | open |
+| [A stall of half a second or more is followed by a window with too many frames](long-stall-overfills-a-window.md) | open |
 | [Lossy links to distant stream servers refuse starts of real video](lossy-links-refuse-starts.md) | open |
 | [An audience in three renditions passes the tightest bound on streams](mixed-renditions-pass-the-bound.md) | open |
 | [`<i>` in an MP4 subtitle track is shown as text](mp4-track-tags-shown.md) | no bug |
