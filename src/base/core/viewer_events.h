@@ -58,7 +58,7 @@ class ViewerEvents {
   // The viewing has begun from this stored place, which is its first acknowledged position.
   virtual void on_continued(Time, Frame) {}
   // One message has brought the frames that follow.
-  virtual void on_message(Time) {}
+  virtual void on_batch(Time) {}
   virtual void on_received(Time, StreamId, Frame, std::string_view /*payload*/) {}
 
   virtual void on_shown(Time, Frame, std::string_view /*payload*/) {}

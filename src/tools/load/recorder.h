@@ -38,7 +38,7 @@ class Recorder final : public ViewerEvents {
   void on_feed_lost(Time now, std::string_view cause) override;
   void on_rewound(Time now, Frame frame) override;
   void on_continued(Time now, Frame frame) override { next_.on_continued(now, frame); }
-  void on_message(Time now) override { next_.on_message(now); }
+  void on_batch(Time now) override { next_.on_batch(now); }
   void on_received(Time now, StreamId stream, Frame frame, std::string_view payload) override;
   void on_shown(Time now, Frame frame, std::string_view payload) override;
   void on_ended(Time now) override;

@@ -34,7 +34,7 @@ void Reception::on_handed_over(Time now, const wire::Admitted& admitted) {
 }
 
 bool Reception::on_frames(Time now, const wire::Frames& frames, bool own, EdgeLink& present) {
-  context_.events.on_message(now);
+  context_.events.on_batch(now);
   Frame frame = frames.first;
   for (const std::string_view payload : frames.payloads) {
     context_.events.on_received(now, frames.stream, frame++, payload);
