@@ -168,6 +168,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Greetings](greetings.md) | No other TLS library pays. An overloaded edge greets the newest first |
 | [Resting servers](resting-servers.md) | A stream server with little to send works every 120 ms |
 | [A cheaper night](a-cheaper-night.md) | Longer turns, shared syncs for newcomers, and long messages through a chase |
+| [Half the cost](half-the-cost.md) | Shortened nights beside 0.6.0. The cluster took 0.84 to 0.91 of its time on a quiet host, where the aim was 0.55 |
 | [Where the time goes](where-the-time-goes.md) | A whole night by phase and role, beside its limit |
 | [Full writes](full-writes.md) | A stream server fills the kernel's large packets. Longer runs, turns and messages gained little |
 | [Large catalogues](large-catalogues.md) | Search forms are kept for each word. A parallel start gained nothing |

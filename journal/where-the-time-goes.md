@@ -91,3 +91,36 @@ The same command ran once at `1c5cce62`, on another such machine. Its host took 
 | Recovery of 6,859 victims | 391 | Not measured | 1,270 |
 
 The tail was the fault's. Only seven starts took over 100 ms, all within three seconds of the edge's freeze, and they waited about 163 ms before they asked the edge that served them.
+
+## The national night
+
+```sh
+WORKLOAD=national SEED=6701 UNTIL=740 benchmarks/night/where.py build/convoy 1
+```
+
+**It [collapsed](bugs/national-collapses-on-one-machine.md) in the third minute**, in one run at `8472bd9d` on 32 such cores. The host took 17 core-seconds in all, and 27 cores were busy on average.
+The players were a minute late at the end, and the run was stopped at 870 s, before it had written its report. So it has no table by role, and these are its lines of progress.
+
+| Second | 60 | 120 | 180 | 300 | 540 | 740 |
+|---|---|---|---|---|---|---|
+| Viewers | 49,406 | 99,438 | 149,885 | 204,933 | 269,225 | 317,049 |
+| Playing | 44,663 | 85,864 | 88,847 | 83,164 | 78,436 | 110,017 |
+| Streams per playing viewer | 96% | 88% | 84% | 63% | 50% | 41% |
+| Refusals so far | 0 | 0 | 275,908 | 1.0 million | 2.8 million | 3.5 million |
+| Possible violations so far | 44 | 16,381 | 929,664 | 4.0 million | 9.7 million | 15.1 million |
+
+Its first 130 s ran again at `4a834f23`, on another machine, to read the kernel's accounts. **That host took 14% of the machine**, so the collapse came sooner and the costs are too high.
+
+| Seconds | 30–50 | 50–70 | 70–90 | 90–110 | 110–130 |
+|---|---|---|---|---|---|
+| Playing viewers, in the middle | 30,583 | 44,508 | 57,493 | 70,631 | 77,604 |
+| Edges: cores, the kernel's share | 9.9, 43% | 11.7, 48% | 13.0, 55% | 14.0, 55% | 13.9, 54% |
+| Players | 7.0, 34% | 8.6, 38% | 8.5, 37% | 9.1, 37% | 10.8, 37% |
+| Store | 1.5, 54% | 1.6, 49% | 1.8, 44% | 2.0, 40% | 1.8, 39% |
+| Stream servers | 0.8, 47% | 1.0, 43% | 1.6, 48% | 1.7, 48% | 1.6, 45% |
+| In line: edges, players, store, stream servers | 16, 6, 4, 2 | 48, 19, 6, 4 | 95, 31, 8, 6 | 96, 30, 10, 7 | 95, 32, 11, 7 |
+| On disk: the store | 2.5 | 3.6 | 6.9 | 4.2 | 3.4 |
+| Cores of the median edge, the 90th percentile, the busiest | 0.15, 0.20, 0.24 | 0.18, 0.24, 0.27 | 0.20, 0.25, 0.27 | 0.22, 0.27, 0.34 | 0.22, 0.29, 0.32 |
+
+Five seconds of `perf`, from 110 s, had 45% in the kernel, 23% in Convoy's own code and 10% in OpenSSL's `libcrypto`. No function had 5%.
+The cores ran out while 830 viewers arrived each second and nearly each had a stream of their own. [Shortened nights](half-the-cost.md) compare this program's cost with 0.6.0's.
