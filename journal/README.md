@@ -210,6 +210,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | Tests that changed with [rows](changed-tests-core.md) | And with [stored data](changed-tests-data.md), [the players](changed-tests-players.md), [the models](changed-tests-proof.md), [founding](changed-tests-founding.md), [closed defaults](changed-tests-doors.md), [ingest](changed-tests-ingest.md), [sick nodes](changed-tests-sick.md), [going back](changed-tests-wrong-answers.md), [long messages in simulations](changed-tests-sims.md) and [renewals](changed-tests-answers.md) |
 | [A second reading of those](second-reading-of-tests.md) | Which are weaker, and what they lost |
 | Independent trials of [rows](testing-rows.md) and of [libraries, links and ingest](testing-doors.md) | Eleven bugs, of which eight were mended |
+| [An independent trial of publishing in pieces](testing-publishing.md) | No wrong or lost lecture, and two ways to reuse an id |
+| [A test that changed with a mended seed](changed-tests-seeds.md) | An expected failure must now pass |
 | [An independent trial of long messages and memory](testing-long-messages.md) | No wrong frame, as many violations as before on lossy networks, and two bugs that each showed once |
 
 ## Runs, oldest first

@@ -61,6 +61,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [Lossy links to distant stream servers refuse starts of real video](lossy-links-refuse-starts.md) | open |
 | [An audience in three renditions passes the tightest bound on streams](mixed-renditions-pass-the-bound.md) | open |
 | [`<i>` in an MP4 subtitle track is shown as text](mp4-track-tags-shown.md) | no bug |
+| [`national` collapses on one machine of 32 cores, and those who already play lose the rate](national-collapses-on-one-machine.md) | open |
 | [Nodes on one machine each booked the same idle cores](nodes-book-the-same-cores.md) | partly fixed |
 | [With one of three replicas dead, an interrupted `replace` and an orderly restart stopped the shard](open-vote-stops-orderly-restart.md) | fixed, if both replicas had voted |
 | [An overload outlasted its cause](overload-outlasts-its-cause.md) | partly fixed |
