@@ -143,6 +143,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Renditions](renditions.md) | Up to four sizes, each stored only if it earns its streams |
 | [Edits, lists and search](catalogue.md) | Files never change, the description names them, and samples of its bytes identify a recording |
 | [A bucket and a cache](bucket-and-cache.md) | Chunks of 512 KiB, fetched with libcurl. Listing the bucket at each change is **replaced** by [a log](bucket-changes.md) |
+| [Knowing the cluster's library](the-clusters-library.md) | A library has a random number, and a writer asks the cluster for it first |
+| [Deleting needs proof](deleting-needs-proof.md) | A sweep notes when it first saw each thing, and waits by [a paced clock](paced-clock.md), which believes a jump only once it has lasted |
 | [Changes in a bucket](bucket-changes.md) | Name a change before making it, read it back, and start from a summary |
 | [The order of edits](order-of-edits.md) | Each change is one conditional write of a numbered edition, which the cluster spreads |
 | [The studio](studio.md) | Trims as replacements, uploads in parts, and confined conversion |
@@ -168,7 +170,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Greetings](greetings.md) | No other TLS library pays. An overloaded edge greets the newest first |
 | [Resting servers](resting-servers.md) | A stream server with little to send works every 120 ms |
 | [A cheaper night](a-cheaper-night.md) | Longer turns, shared syncs for newcomers, and long messages through a chase |
-| [Half the cost](half-the-cost.md) | Shortened nights beside 0.6.0. The cluster took 0.84 to 0.91 of its time on a quiet host, where the aim was 0.55 |
+| [Half the cost](half-the-cost.md) | Over a whole night the cluster took 0.81 to 0.82 of 0.6.0's time, where the aim was 0.55 |
 | [Where the time goes](where-the-time-goes.md) | A whole night by phase and role, beside its limit |
 | [Full writes](full-writes.md) | A stream server fills the kernel's large packets. Longer runs, turns and messages gained little |
 | [Large catalogues](large-catalogues.md) | Search forms are kept for each word. A parallel start gained nothing |
@@ -195,6 +197,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The simulated cluster](simulation.md) | Production code under seeded faults, and the bugs that it found |
 | [The independent check](independent-check.md) | A second judge, written apart from the first, with all of its runs |
 | [The last check of 0.5.0](last-check-0.5.0.md) | The whole audit, zones, 20,000 seeds, the upgrade and the package, with every failure |
+| [The last check of 0.7.0](last-check-0.7.0.md) | What held and what failed, in [a record of clients](promises-checked.md), [the testers' scripts](scripts-checked.md), [the audit](audit-checked.md) with [its changed checks](changed-tests-audit.md), and [an upgrade and new seeds](upgrade-and-seeds-checked.md) |
+| [The last check of 0.6.0](last-check.md) | The testers' scripts, the audit and an upgrade, on a busy machine |
 | [The last seeds](last-seeds.md) | 15,000 new seeds, of which two failed |
 | [Changed tests](changed-tests.md) | A verdict on each test and promise that the bug fixes changed |
 | [Changed tests in 0.5.0](changed-tests-0.5.0.md) | The same for kept places, five replicas and ordered edits |
@@ -228,6 +232,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Zones on separate machines](zones-on-separate-machines.md) | A zone's cut and the national night, which both failed |
 | [A run that needs nobody present](planned-faults.md) | Hosts agree on a fault's victim among themselves, and the report names the machine at fault |
 | [Release night on the fewest machines](a-night-on-few-machines.md) | A network's limit in packets, measured stalls replayed, and a night beside 0.6.0, in which both failed |
+| [Release night on half-idle networks](a-night-on-half-idle-networks.md) | On 95 machines it failed with 38% of 0.6.0's rate violations, where hosts took a third of a machine |
+| [`national` on one machine](national-on-one-machine.md) | The scales that 32 cores carry, and a zone's loss in the rush |
 | [Counting named durations](named-durations.md) | How they are counted, and that 240 is missed |
 | [Earlier figures](earlier-figures.md) | The full tables of runs that the manual gives in brief |
 | [Zones on one machine](zones-on-one-machine.md) | A namespace for each zone, and every run with a zone's failure |

@@ -62,11 +62,11 @@ Most of its stalls are queues that swell and drain, with a median of 396 ms towa
 An overfull window was usually over by one message. A player did not report a message whose delay and length together passed 920 ms, as past mending, so the brake held nothing for it.
 With nine frames a message that is any stall over 560 ms. Nearly all of the 15 that were left followed stalls of over a second.
 
-That change is [not in the product](bugs/long-stall-overfills-a-window.md), and was not in the night below.
+That change was not in the night below. It has [since been made](bugs/long-stall-overfills-a-window.md).
 
 ## The night
 
-**Neither version passed, and the new one had a third more rate violations.** The aim was a tenth as many. [The manual](../docs/scale.md#at-full-size) has the commands and main figures.
+**Neither version passed, and the new one had a third more rate violations.** The aim was a tenth as many. [Earlier figures](earlier-figures.md#on-separate-machines) has the commands and main figures.
 Each ran once, the new code first, on the same 50 machines, for 111 core-hours together. Twenty were edges, twenty generators, five held 40 stream servers each, and five the store, with directors and etcd on three of those.
 All three faults were made in both, within 8 ms of their times.
 

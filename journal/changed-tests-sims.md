@@ -17,3 +17,15 @@
 | The simulated link, as first proposed | **Taken, but narrowed.** It is kinder to the product. An edge's orders at a shedding take up to a packet, and waited over 1.2 s behind frames, so its servers gave it up. TCP's window is never under a packet, and a queue treats that like a smaller one, so the step at 256 bytes was false. Smaller orders would only have suited the model. But the proposal let a long quiet connection send any number of such packets at once, which no window allows. It was not compared with real TCP, and the model still loses no packet. It is also kept to orders, although TCP would do the same for saves. That is a choice of ours: with saves too, `ALoneEdgeWhoseLinkCollapsesShedsUntilTheRestFit` fails under most shifts. [Both findings are an open bug](bugs/backlog-outlasts-shedding.md) |
 | [`AWaitingCrowdOnASlowLinkDelaysVictims`](changed-tests-beats.md) | Sound. The old seeds still run, and further ones have the same checks |
 | [`AVictimsSaveWaitsBehindAnEarlierOneWithNoQuorum`](changed-tests-beats.md) | Sound. It stops at the first run with any problem, so it skips no other problem, and it fails if the bug is mended |
+
+## A second reading of the first table
+
+By an independent reader (a model), against the promises.
+
+| Change | Verdict |
+|---|---|
+| `Crash.OfAStreamServer…` | **Weaker than it had to be.** All five failures got 440 ms more, and only the cut inwards needs them. The other four have 1 s again, and pass under five shifts. The new loop would also have passed with no outage at all, so they are counted |
+| `ARushIsRefusedSlots…` | Sound. The promise is a refusal within 500 ms with a time to retry, which is still judged. The later limit is that time |
+| `OnlyTheHarnessCanExcuseAStall` | Sound. The stall is as long, and must still be a violation until it is declared |
+| `Fraction.AnEdgeWhoseCore…` | Stricter |
+| The simulated link | Kinder to the product, and not checked against real TCP. The rule is narrow because the wider one fails a test, so a pass of `ALoneEdgeWhoseLinkCollapses…` is weak evidence for a real link. [The open bug](bugs/backlog-outlasts-shedding.md) says so. Left |

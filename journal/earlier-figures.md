@@ -68,6 +68,19 @@ failure on top.
 | 20,000 students play one lecture, pause, resume and seek, each within 3 s, with almost no slot free | First frames take at most 0.26 s, and refusals 0.12 s. All but 4 of 12,000 played within about 30 s | Add stream servers before a release |
 | A client stops reading, floods seeks or falls silent | It is detached, refused or closed. Nobody else notices, and no edge grows by over 16 MiB | Nothing |
 
+## The audit at 338fd5d5
+
+The manual gave these until [the audit was next run as a whole](audit-checked.md). They are from `--scale 0.6 --seed 70735` on four cores, with about 2,400 viewers. Refusals at twice the slots took at most 0.12 s.
+
+| Failure | Seconds | With TLS |
+|---|---|---|
+| A stream server is killed, or a tenth of them | No stall | |
+| It freezes or is cut off | Up to 0.90 | |
+| 30% die. Those who are left out are told so, and retry | 1.00 | |
+| An edge is killed | 0.30 to 0.49 | 0.67 |
+| It freezes | 1.26 to 1.31 | 1.30 |
+| It is cut off, or cannot send or receive | 1.27 to 1.56 | 1.49 to 2.16 |
+
 ## Where the promises broke
 
 These are [known issues](../docs/known-issues.md), which nothing excuses. None has given a wrong frame or lost a position.
@@ -327,3 +340,63 @@ Real players use two edges, on two to seven cores of a shared AMD EPYC virtual m
 | Paths held for 250 ms every 25 s | 9 | 0 | 0 |
 
 [The journal](rate-budget.md#other-networks-at-030) has more networks, with 0.3.0. A blackout can starve only streams that are opening in a burst.
+
+## On separate machines
+
+Each column below is one run, with TLS and frames of 128 bytes.
+The machines are virtual, with three or four AMD EPYC cores. Their speeds can differ twofold, and tunnels take some of their time.
+
+### Release night
+
+Both versions ran in turn on the same 50 machines, of which 20 were edges and 20 generators. The busiest stream server and replica were killed in the rush, and the busiest edge was frozen.
+
+```sh
+convoy workload release-night --seed 9812 --until 860 > night.csv
+TLS=1 scripts/hosts/bundle.sh hosts night.csv dist/bundle edge.link_mbit_s=1000 stream.link_mbit_s=1000 stream.slots=470
+# On each host, beside `host.sh load`:
+host.sh plan HOST OUTPUT TIME 600:kill:stream 620:kill:store 640:freeze:edge
+scripts/hosts/merge.sh dist/results --from 300
+```
+
+| 101,279 students | `cf60423a` | 0.6.0 |
+|---|---|---|
+| Verdict, and viewers whom explained violations touch | No result, 70% | No result, 62% |
+| Refusals | **19** | **19** |
+| Rate violations, and those unexplained | **423,915, 19,792** | **317,486, 17,272** |
+| Start and resume violations | **825, 2,600** | **434, 2** |
+| Wrong frames, in 1.24 billion | 0 | 0 |
+| First frame: p99.9, maximum | 1,036 ms, 7,343 ms | 631 ms, 4,084 ms |
+| The slowest recovery | **4.06 s** | **3.31 s** |
+| Streams per playing viewer: cluster, new lecture | 57.4%, 9.7% | 56.2%, 8.2% |
+| Packets a second from edges, for each playing viewer | 7.5 | 8.7 |
+| Stalls that the probe saw | 52,628 | 29,287 |
+| Time that its host took from the median edge or generator | 17% | 13% |
+
+Both would otherwise have failed. The networks gave way: an edge sent about 25,000 packets a second or more, which is twice what these machines should be given.
+The hosts took more in the first run, so the two do not show which version is better. [The journal](a-night-on-few-machines.md) has the layout and the causes.
+
+### In zones
+
+These runs are older, in three zones that are 10, 25 and 40 ms apart. [The journal](zones-on-separate-machines.md) has the layouts, and [earlier releases' runs](calm-release-night.md).
+
+```sh
+convoy workload national --seed 9403 > night.csv
+TLS=1 scripts/hosts/bundle.sh hosts night.csv dist/bundle edge.link_mbit_s=1000 stream.link_mbit_s=1000 stream.slots=1450
+convoy sim --trace night.csv --from 300 --to 900 --zones 3 --students 45,30,25 --edges 100
+```
+
+| | `national` | `release-night`, 900 s |
+|---|---|---|
+| Commit | `14da61da` | `bf2442e1` |
+| Machines, and edges among them | 234, 100 | 149, 64 |
+| Students measured | 339,183, from 98 of 100 generators | 103,251 |
+| Lost | The busiest edge, 12 stream servers, a replica | The largest zone |
+| Refusals | **11** | **2** |
+| Rate and start violations | **102,134 and 153** | **48,226 and 371** |
+| Order, resume and fraction violations | 0, 0, not judged | 0, **9, 3** |
+| First frame: p99.9, maximum | 375 ms, 1,613 ms | 578 ms, 1,894 ms |
+| The slowest recovery | 1.94 s | 1.97 s |
+| Streams per playing viewer: cluster, new lecture | 53.1%, 8.2% (simulated: 53.0%, 7.5%) | 61.4%, 10.7% (61.8%, 9.9%) |
+
+In `national`, 42 machines lost a tenth or more of their time to their hosts. How many violations that explains is not known.
+On release night three lost a third or more, and were on the path of 90% of the near players' violations. 1,158 are unexplained.

@@ -38,6 +38,62 @@ With three edges, by the third row's, 19 requests were refused at 85 to 91% busy
 
 Three zones of one core each, with the players on a fourth, gave no result: viewers lost the rate before the fault, and the run does not say whose cores were short. After one zone's loss the others were 70 to 77% busy, and 122 of 4,186 viewers were hurt.
 
+## Why the first refusal came with the cores full
+
+We logged each round of a rush, with the cluster and its players on four cores. There were three causes.
+
+1. **Handshakes counted as idle time.** They run at a low priority, which the meter takes for work that gives way. So full cores showed 0.35 of a core idle, and the edges' part of that was also in what they ran.
+2. **The margin was a share of what the players left.** 15% of that was 0.4 of a core, about as much as the false idle time.
+3. **The sure half outlived its reason.** A rival gives way, and a host does not. While unknown programs took over half of our cores in one run, the budget stayed open and the players fell 24 s behind.
+
+**Wrong guess.** The patience was not the main cause. In the logged run it added about 5 s, and the door would have shut on full cores without it. It stays, as it lets a failure's peak and a short theft pass.
+
+The margin is now a share of all the cores, and the edges' handshakes are taken out of the idle time. That takes too much, as only a part of them has a low priority, but the players' handshakes are in there too.
+The sure half shrinks by the share of viewers who were held up in each of the last 15 rounds. A round's free cores go at the lowest price that a heavy round has shown since.
+
+### Old and new
+
+Old is `a70a1fe0` and new is `aa5e6065`, each as built before its last rebase. All runs had TLS and four cores of a busy virtual machine, whose speed changed much between runs. Arrivals were squeezed as in [the shortened nights](half-the-cost.md#method).
+Figures are in the order of the runs. A run's end is a peak of its own, and its violations are included.
+
+| Load | | Rate violations | Late starts | Refusals | The busiest 10 s, % |
+|---|---|---|---|---|---|
+| `national` 0.022 in 45 s, 7,500 bytes, eight edges: twice what fits | Old | 3,670, 2,664, 6,045 | 1,955, 993, 2,112 | 17,940, 11,140, 12,570 | 97, 97, 97 |
+| | New | 226, **1,456**, 53 | 78, **1,005**, 382 | 13,603, 17,171, 20,078 | 95, 91, 91 |
+| `national` 0.07 in 60 s, 128 bytes, four edges | Old | 364, all but one at the end | 3,327 | 20,825 | 100 |
+| | New | 2 | 260 | 31,146 | 96 |
+| Release night 0.06 in 55 s. A stream server is killed and an edge frozen while they come | Old | 0 | 0 | 0 | 63 |
+| | New | 0 | 0 | 0 | 59 |
+| The same at 0.09 | Old | 0, 0 | 1, 17 | 0, 0 | 78, 77 |
+| | New | 0 | 5 | **116** | 85 |
+| `premiere` 0.08, released at 45 s | Old | 0, 0 | 0, 0 | 0, 0 | 75, 74 |
+| | New | 0, 0, 0 | 0, 0, 0 | 0, **1**, 0 | 69, 67, 71 |
+| Release night 0.06. For 5 s a program of high priority takes 500 ms of every 900 on each core | New | 1,866 | 23 | 0 | 64 |
+| The same to the end | Old | 17,467 | 248 | 18 | 89 |
+| | New | 18,247 | 264 | 242, most from about 33 s after it began | 89 |
+
+**The aim was missed: those who play still lose the rate, though less.** In the second new run the door shut at 22 s, and the players' generator was up to 684 ms late from 40 s. We did not find why.
+In the first row, 2,409, 2,784 and 2,601 played at 50 s with the old rule, and 2,656, 2,571 and 2,242 with the new.
+
+**The cost** is that refusals begin at 80 to 85% busy, where some loads would have passed. The premiere's one refusal came while the host took 4.7% of 10 s. We did not trace it.
+The rule was not run on 32 cores or on separate machines.
+
+### Steps on the way
+
+These are single runs. [The switches](../experiments/machine_margins/README.md) of the first two rows' runs are kept.
+
+| Tried | Seen |
+|---|---|
+| The margin and the lowest price alone, at six times what fits | 294 rate violations, against 2,385 with the old rule. With handshakes out of the idle time too there were 19, all at the run's end |
+| The margin, and other programs' time in a viewer's price | 1,581 late starts against 2,431, but refusals from 9 s on half-idle cores. One more viewer costs far less than the mean, so the price is high enough without. Dropped |
+| A heavy round caps the room of all earlier light ones, as it did before | The first row had 50 rate violations, but the premiere had 441 refusals: one second of handshakes shut a light machine at once. Release night had none at 63% busy, also with two busy loops for 6 s, and 1,001 at 83% |
+| It caps them by its viewers alone, without their starts | 21 refusals in the premiere, and none on release night at 77%, with 26 late starts. Now it corrects only their price |
+| The sure half goes as soon as viewers are late | The unit test's light machine refused in the second round of a theft |
+
+The lowest price was not measured by itself on real processes. In the unit test's rush it takes 4,408 refusals to none.
+
+A refusal is not cheap. A run with 14,600 students opened about 49,000 connections whichever rule it had, and most late starts were late refusals. By reading, a player tries every edge while the map shows one with room, and an allowance that trickles keeps showing some.
+
 ## Claims
 
 The director passes every edge's claims to every edge, which at 200 full edges was up to 143 MB/s. Each edge now sends fewer the more edges there are, so it stays under 5 MB/s, and up to 35 edges nothing changes.

@@ -46,6 +46,45 @@ gaps of 1.0 s and windows of 237 frames. A brake now makes a gap of 920 ms at mo
 leave them out, but it can only guess when a frame was due on a stream that has since changed its rate. Two of three runs then had no rate violation.
 The third had 257, as too few viewers were shed and the link stayed full.
 
+## Who judges a burst
+
+With twelve frames a message, the players' rule [left out bursts that could be mended](bugs/long-stall-overfills-a-window.md). In the simulation, twenty lone viewers each had one stall, at different moments.
+These are the violations at the socket, as too many + too few frames. A silence of over a second is a violation too, which no rule changes and the table leaves out.
+
+| Stall, ms | Players leave out | Every burst is braked | **The edge leaves out** | Messages in 94 s, first and last rule |
+|---|---|---|---|---|
+| 400 | 0 + 4 | 0 + 4 | 0 + 4 | 4,658, 4,658 |
+| 500 | 2 + 8 | 0 + 8 | 0 + 8 | 4,760, 4,833 |
+| 600 | 7 + 13 | 0 + 13 | 0 + 13 | 5,010, 5,235 |
+| 800 | 16 + 13 | 0 + 13 | 0 + 13 | 5,441, 6,056 |
+| 1,000 | 20 + 3 | 0 + 8 | 0 + 8 | 5,935, 6,769 |
+| 1,200 | 20 + 0 | 7 + 13 | 7 + 9 | 6,129, 6,907 |
+| 1,500 | 20 + 0 | 20 + 20 | 20 + 2 | 6,197, 6,273 |
+| 3,000 | 20 + 0 | 20 + 20 | 20 + 0 | 7,438, 7,406 |
+
+- **Braking every burst doubled the violations after long stalls.** The brake gave way after 920 ms, so the window was too full all the same, and the wait left the next too empty. So the rule moved to the edge, and was not just deleted.
+  The edge's guess of when a frame will be due now only matters near a second, where either choice breaks a window.
+- **No rule had an echo**: no bad window began after the burst's own. Viewers who chased a class gave the same picture, with 2 + 19 against 20 + 7 at 1,000 ms, and no gain from 1,200 ms on.
+- **A mended stall costs messages**, up to 42 for each viewer, as a brake that lags needs short ones for a window or two.
+- **Longer stalls cannot be cured by a brake.** Holding such a burst whole would trade a window that is too full for one that is too empty, and keep the viewer behind the stream for a minute. We did not build that.
+
+Real players of `study` with no buffer, half of them alone, for 135 s on the emulator. `5d30f335` and the new rule ran side by side on two cores, but for the first row, where they ran in turn.
+
+| Network, viewers, seed | Too many frames at the socket | All violations, socket + screen | Packets, thousands |
+|---|---|---|---|
+| Replayed stalls, 400, 2 | 75 → 7 | 376 + 81 → 349 + 111 | 842 → 865 |
+| The same, 3 | 50 → 2 | 373 + 111 → 305 + 95 | 921 → 942 |
+| The same, 4 | 57 → 7 | 406 + 136 → 329 + 93 | 1,046 → 1,033 |
+| The same, 5 | 47 → 3 | 337 + 90 → 338 + 114 | 883 → 879 |
+| `wifi`, 400, 3 | 0 → 0 | 1 + 1 → 0 + 0 | 880 → 919 |
+| `wifi` with frames of 5,000 bytes, 150, 2 | 2 → 2 | 6 + 0 → 7 + 1 | 1,980 → 1,978 |
+| `mobile`, 300, 2 | 63 → 2 | 314 + 225 → 294 + 240 | 812 → 782 |
+| The same, 4 | 61 → 7 | 317 + 220 → 293 + 246 | 883 → 894 |
+| `mobile` with frames of 5,000 bytes, 150, 3 | 149 → 31 | 497 + 164 → 405 + 169 | 2,098 → 2,087 |
+
+Behind stalls, overfull windows fell by 92%, but all violations by only 9%, and in two runs of four not at all. Some of those windows seem to have become ones with too few frames.
+On `mobile` the screen had 3 to 12% more violations in all three runs, which we have not explained.
+
 ## One player
 
 The C++ player held back a doubted edge's frames, and asked anew after 760 ms of them, which kept its figures clean. It now takes them as the web player does, and

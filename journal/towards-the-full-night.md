@@ -105,7 +105,16 @@ The second passed although the host took up to 23% of 10 s. Edges are now four f
 
 ## Three whole nights in a row
 
-At f8ce9f7a, with the seeds 9301 to 9303, which were fixed beforehand. All three passed, and [the manual](../docs/scale.md#on-one-machine) has their figures. Only editors ran beside them.
+At f8ce9f7a, with the seeds 9301 to 9303, which were fixed beforehand. All three passed. Only editors ran beside them.
+
+| Seed | 9301 | 9302 | 9303 |
+|---|---|---|---|
+| First frame, ms: median, p99.9, maximum | 6, 20, 165 | 6, 20, 184 | 6, 20, 167 |
+| Victims, who all went on within 1.28 s | 7,063 | 7,296 | 7,138 |
+| Streams per playing viewer in the rush: cluster, new lecture | 53.9%, 6.0% | 53.9%, 6.1% | 54.0%, 6.1% |
+| Busy cores: mean, and in the busiest 10 s | 12.6, 16.9 | 13.0, 17.3 | 13.0, 17.7 |
+| Mean cores: edges, store, stream servers, players | 6.9, 0.9, 0.4, 4.8 | 7.3, 1.0, 0.4, 5.0 | 7.3, 1.0, 0.4, 5.0 |
+| The most that the host took of any 10 s | 17% | 5% | 12% |
 
 | Processor seconds | Edges | Stream servers | Store | Generator | Handovers |
 |---|---|---|---|---|---|

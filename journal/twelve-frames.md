@@ -67,3 +67,25 @@ Real players on the emulator: 600 viewers of `study` for 140 s, half of them alo
 | `weak`, 5,000, for each viewer-hour | Not run | 815 | 840 |
 
 Long batches of heavy video broke the rate more often, and saved 4% of the messages or less there, as most of these streams are rough or steered. So heavy video keeps five frames. `weak` cannot carry that video at all, and says nothing.
+
+## Long messages behind shared delays
+
+[Delays shorten messages](bugs/delays-make-more-packets.md), even where they come from a queue that has too many packets. Before building a detector of shared delays, we measured the most that one could gain:
+[an edge that takes no path for rough](../experiments/long_messages_on_rough_paths/README.md). It lost, so the product is unchanged.
+
+400 real players of `study` with no buffer, half of them alone, for 135 s (80 s with `hold`). Each pair ran side by side on two cores, with `132c2ec9`'s rules. Violations are the socket's + the screen's.
+
+| Network, seed | Packets, thousands: product → no path is rough | Messages a second | Rate violations |
+|---|---|---|---|
+| `rtt=10,hold=100/1`, 2 | 533 → 495 | 8.3 → 6.4 | 0 → 0 |
+| Replayed stalls, 2 | 865 → 837 | 8.3 → 7.9 | 349 + 111 → 397 + 121 |
+| Replayed stalls, 3 | 958 → 891 | 9.3 → 8.0 | 286 + 108 → 476 + 146 |
+| Replayed stalls, 4 | 1,028 → 946 | 9.9 → 8.1 | 348 + 129 → 468 + 153 |
+
+By the budget, a cruising stream has room for a stall of about 580 ms with five frames a message, and 310 ms with twelve. The replayed stalls' median, 396 ms, lies between them.
+Replayed stalls do not shrink when packets do, so this shows the price alone. Whether so few packets less would prevent as many stalls is not known.
+
+**Eight frames on a rough path** sent more packets on `wifi` (817,000 against 781,000, with 0 violations against 2), and 2% fewer behind stalls, with 347 + 102 violations. That is one run each, and about as much as runs of one program differ.
+
+We first ran four clusters of 500 viewers at once, which filled both cores, and the emulator itself held packets for up to 333 ms. Behind stalls the order was the same: 531 violations for the product, 764 with no rough path, 567 with eight frames.
+On `wifi` they were 174 for the product, 47 with eight frames, 146 with no limit but the budget's, and 59 for the product before `132c2ec9`. We took those for noise, and ran pairs from then on.

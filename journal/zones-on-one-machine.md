@@ -1,6 +1,7 @@
 # Zones on one machine
 
 **No run with a lost zone has passed at 45,000 viewers.** These runs had at most 12 cores of a machine whose other cores were compiling. Each was made once, and all are listed.
+[A later run](national-on-one-machine.md#the-largest-of-three-zones-is-lost) on 32 quiet cores failed by ten violations.
 
 ## The problem
 

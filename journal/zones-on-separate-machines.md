@@ -26,7 +26,7 @@ So 3,000 viewers a machine leave both about half idle.
 
 ## The national night
 
-**It failed.** [The manual](../docs/scale.md#at-full-size) has the commands and main figures. It ran once, on 234 machines with 703 cores, for about 250 core-hours.
+**It failed.** [Earlier figures](earlier-figures.md#in-zones) has the commands and main figures. It ran once, on 234 machines with 703 cores, for about 250 core-hours.
 
 | Machines | By zone |
 |---|---|

@@ -7,11 +7,15 @@ install(FILES convoy-backup.service convoy-backup.timer convoy-etcd.service
         DESTINATION /lib/systemd/system)
 install(PROGRAMS run-etcd DESTINATION libexec/convoy)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/convoy)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/convoy)
 # The installed manual has no checkout beside it, so its links into one become paths in the text.
 install(CODE [=[
   file(GLOB pages $ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/doc/convoy/*.md)
   foreach(page ${pages})
     file(READ ${page} text)
+    string(REPLACE "](docs/" "](" text "${text}")
+    string(REPLACE "](journal/" "](../journal/" text "${text}")
+    string(REPLACE "](../CHANGELOG.md" "](CHANGELOG.md" text "${text}")
     string(REGEX REPLACE "\\[([^][]*)\\]\\(\\.\\./([^)]*)\\)" "\\1 (`\\2` in the source)" text "${text}")
     file(WRITE ${page} "${text}")
   endforeach()

@@ -49,7 +49,7 @@ def plan(options: argparse.Namespace) -> list[Phase]:
 
 def make_trace(options: argparse.Namespace, end: int) -> str:
     saved = ARRIVALS - options.ramp
-    command = ["workload", "release-night", f"--scale={options.scale}", f"--seed={options.seed}"]
+    command = ["workload", options.workload, f"--scale={options.scale}", f"--seed={options.seed}"]
     header, *lines = subprocess.check_output(
         [options.convoy, *command, f"--until={end + saved}"], text=True).splitlines()
     first_lecture = CATALOGUE["FIRST_LECTURE"] if options.row == "distant" else 0
@@ -110,7 +110,9 @@ def main() -> int:
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     build = Path(__file__).parents[2] / "build"
     parser.add_argument("row", metavar="ROW")
-    parser.add_argument("scale", metavar="SCALE", type=float, help="at 1, the rush begins with 70,000 viewers")
+    parser.add_argument("scale", metavar="SCALE", type=float, help="at 1, release night's rush begins with 70,000 viewers")
+    parser.add_argument("--workload", default="release-night", choices=("release-night", "national"),
+                        help="default: %(default)s. At 1, the rush of national begins with 200,000")
     parser.add_argument("--round-trip", default="10,25,40", metavar="MS", help="default: %(default)s. 0 spares the emulator")
     parser.add_argument("--ramp", type=int, default=ARRIVALS, choices=range(1, ARRIVALS + 1), metavar="S",
                         help="brings those who precede the rush in this time, which is harder than the default 300")

@@ -13,4 +13,4 @@ That may not be all. The simulated windows are too slow, and the real runs' firs
 
 **Fix.** None tried. The repair's time would have to come out of steering, which costs streams. An independent tester (a model) found nothing with real multicast under loss, holds, drains and kills, at a far smaller size.
 
-**Test.** `MulticastWithStalls.KnownBugARepairAndAStallTogetherBreakTheRate` is expected to fail, for the rate alone. Since messages have had twelve frames, it accepts broken windows on the screen too, and not only at the socket. `MulticastWithStalls.ViewersWithCopiesKeepTheRate` is its control.
+**Test.** `MulticastWithStalls.KnownBugARepairAndAStallTogetherBreakTheRate` is expected to fail, for the rate alone. Since messages have had twelve frames, it accepts broken windows on the screen too, and not only at the socket. They must be too slow, by under 7%. `MulticastWithStalls.ViewersWithCopiesKeepTheRate` is its control.

@@ -6,18 +6,22 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 | Bug | State |
 |---|---|
+| [With 50,000 viewers a zone's loss makes a few starts late, and one viewer had no frame for 5.4 s](a-lost-zone-makes-starts-late.md) | open |
 | [Back signed a student out where the browser denies storage](back-signs-out.md) | fixed where [a cookie](../one-time-links.md) can be kept |
 | [A backlog outlasts the shedding, and saves are late](backlog-outlasts-shedding.md) | open |
 | [A blackout of 500 ms between nodes interrupts viewers](blackout-of-500-ms.md) | open |
 | [A burst at a failure cost the rate 20 s later](brake-echoes-a-burst-twice.md) | open |
 | [Browser tests failed with `TEST_BROWSER=firefox`](browser-tests-fail-in-firefox.md) | no fault of the product was found |
+| [A small machine's budget refuses a crowd while its cores have room](budget-charges-fixed-work-to-viewers.md) | open |
 | [A nearly full edge steers less, and the streams pass the bound](busy-edge-breaks-fraction.md) | fixed in simulation, narrowly. The real programs were not measured again |
 | [Links and processors that hold less than they seemed to](capacity-that-vanishes.md) | open |
 | [nginx did not pass over a studio that answered 503 to a POST](changes-never-pass-failing-studio.md) | partly fixed |
 | [An edge whose link has collapsed gives no verdict while its viewers wait for their saves](choked-link-gets-no-verdict.md) | fixed in simulation. No real link was tried |
+| [Crossing saves can push out another place than the rule says](crossing-saves-push-out-another-place.md) | open |
 | [With eight viewings of one lecture, a place is gone that the storm's checker expects](crowded-storm-drops-a-place.md) | partly fixed |
 | [A network that delays packets is sent more of them](delays-make-more-packets.md) | open |
 | [Draining an edge under a class on slides breaks the rate for good](drain-stacks-key-frames.md) | fixed, but for the window that holds the move |
+| [A repeated pause at a fast clock brings back its replaced place](fast-clock-renews-a-pause.md) | fixed, but on a replica that has missed the save that gave the row its rank |
 | [A tab that is opened from another site's frame is not signed in](frames-new-tab-is-signed-out.md) | open |
 | [A restore reused an id while half of the cluster was silent](half-down-cluster-reuses-id.md) | fixed, but for a limit: an id that only the director has heard is lost with it, unless its command left a note in a node's `data` folder |
 | [A lone edge's halved link stays full, and a few who are shed never hear it](halved-link-strands-viewers.md) | fixed in simulation, and kept in the few real runs that were made. See [the fix](halved-link-strands-viewers.md#the-fix). Those who stay [still lose the rate](K17.md) at first |
@@ -25,12 +29,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [The last seek of a held arrow key waits behind the lead-ins of the others](held-key-piles-lead-ins.md) | open |
 | [HLS never began once the page's own edge had died](hls-fails-with-home-edge.md) | partly fixed |
 | [A hung disk could stall a stream server's sending thread](hung-disk-may-stall-sending.md) | open, and never seen |
+| [Two mistakes of the simulations' judges](judges-of-rest-and-presumed-play.md) | open |
 | [An edge that was cut off from the store left its viewers unsaved, if there was no director or no room](K12.md) | fixed, wherever a stream server reaches the store |
 | [K16: a link whose rate nobody stated fills, and playing viewers lose the rate](K16.md) | open |
 | [K17: a link or a core that halves costs everyone on it the rate](K17.md) | open |
 | [K19: refusals are late when newcomers come faster than an edge shakes hands](K19.md) | open |
-| [Starts miss 500 ms near a failure](K20.md) | fixed, but for [K20-web-player](K20-web-player.md) |
 | [The web player's starts near a frozen edge](K20-web-player.md) | partly fixed |
+| [Starts miss 500 ms near a failure](K20.md) | fixed, but for [K20-web-player](K20-web-player.md) |
 | [About one fresh seed in 2,000 fails](K22.md) | a tally. Each seed has its own file and state |
 | [A window holds too many frames after a queue vanishes, or after a burst](K23.md) | partly fixed |
 | [K24: multicast broke the rate with 20,000 viewers](K24.md) | open |
@@ -38,8 +43,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [K26: the rate breaks past one delay of 250 ms in 10 s](K26.md) | open |
 | [An outdated ledger brought an erased student back](K28-outdated-ledger-revives-erased-student.md) | fixed, unless the operator confirms an outdated copy |
 | [K29: a start waits behind a failure's handshakes at a busy proxy](K29.md) | open |
-| [K30: tests that were loosened after a failing run](K30.md) | fixed, but for the stall that the ten-slot seeds still find |
 | [`renditions.test.ts` let a slow link pass for a dead edge for 3 s](K30-renditions.md) | no bug |
+| [K30: tests that were loosened after a failing run](K30.md) | fixed, but for the stall that the ten-slot seeds still find |
 | [K31: promise 5's bounds rose to pay for the rate budget](K31.md) | no bug |
 | [A flood of requests keeps newcomers waiting](K33-flood-of-requests.md) | open |
 | [Edges whose processors are full stay collapsed](K39-cluster-stays-collapsed.md) | open, and much milder in simulation. The run that showed it was not repeated |
@@ -55,10 +60,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [On a slow link the picture froze about 11 s after a start or seek](K95-late-freezes-on-weak-links.md) | partly fixed |
 | [When slots are lost, the newest viewers are not the first to go](large-audiences-before-earlier-viewers.md) | open |
 | [Three small leftovers of admission](leftovers-of-admission.md) | open |
+| [Under a light load, all edges gather their streams on one machine](light-load-gathers-on-one-machine.md) | open |
 | [Zones that keep their students near take more streams than promise 5 allows](listed-zones-merge-apart.md) | open |
 | [A first packet of sound that is said to last long draws a false warning](long-first-sound-packet-warns.md) | open |
-| [A stall of half a second or more is followed by a window with too many frames](long-stall-overfills-a-window.md) | open |
+| [A stall of half a second or more was followed by a window with too many frames](long-stall-overfills-a-window.md) | fixed, but for stalls of over a second |
 | [Lossy links to distant stream servers refuse starts of real video](lossy-links-refuse-starts.md) | open |
+| [A viewer whose stream has merged can be handed back to an earlier edge](merged-viewers-are-handed-back.md) | open |
 | [An audience in three renditions passes the tightest bound on streams](mixed-renditions-pass-the-bound.md) | open |
 | [`<i>` in an MP4 subtitle track is shown as text](mp4-track-tags-shown.md) | no bug |
 | [`national` collapses on one machine of 32 cores, and those who already play lose the rate](national-collapses-on-one-machine.md) | open |
@@ -68,10 +75,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [An edge's own stalls marked its viewers' paths as rough](own-stalls-mark-paths-rough.md) | partly fixed |
 | [A pass is good for any viewing of that student and lecture](pass-serves-another-viewing.md) | fixed on one edge. [Across edges](K31-one-pass-takes-reserve-on-each-edge.md) it was mended later |
 | [In a tab that was open at an erasure, a later sitting was dropped if it ended during a stall of the store](pause-after-erasure-is-dropped.md) | fixed, for players that send `stamp` |
+| [Play just after a paused seek can leave the first 10 s short of frames](play-just-after-paused-seek.md) | open |
 | [Two differences between the players, and what nobody had tried in a browser](players-differ.md) | no bug |
 | [After a proxy's restart, viewers wait for their handshakes](proxy-restart-waits-for-handshakes.md) | open |
 | [A place that was pushed out could return, and push out a later one](pushed-out-place-returns.md) | fixed, but for a limit: a restore or a lagging replica can still swap the two |
 | [A restore that asked about clocks left used links open](question-leaves-links-open.md) | fixed, and in no release |
+| [On full cores, a zone whose links are reset can stay unsaved](reset-zone-unsaved-on-full-cores.md) | open, and not traced |
 | [A restore reused the id of a lecture that no node had seen](restore-reuses-id-that-no-node-saw.md) | fixed, but for a limit: a lecture that is added and lost while its writer reaches no node and no node's disk |
 | [After an outage of the store, a paused tab's retry brought back a replaced place](retried-pause-revives-place.md) | fixed, but for a limit: a retry that comes after 16 later places were left |
 | [A rush is refused slots that merges have just freed](rush-refused-just-freed-slots.md) | open |
@@ -80,12 +89,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [A start is late when a stream server and then its edge go deaf](seed-4401491.md) | not reproduced |
 | [On a full server of ten slots, a booked viewer was let go and stalled](seed-6300.md) | fixed, but for a race between two edges |
 | [Twelve viewers had 7.6% too many frames](seed-719281.md) | partly fixed |
+| [A dead relay held up an edge for a second, and its victims went back](seed-91001687.md) | fixed for a relay that refuses the dial. One that is frozen or cut off still costs that second |
+| [A refused seek left a scrubbing viewer with no stream](seed-91002500.md) | open |
+| [A victim who reaches only a severed edge goes back](seed-91021157.md) | open |
+| [With no quorum, the last edge sends its victims to a failed one](seed-94015451.md) | open |
 | ["Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link](seek-then-play-starts-late.md) | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits |
 | [A zone cannot tell a cut from the other zones' death](severed-or-alone.md) | open |
 | [Edges that share a machine each shook hands on eight threads](shared-machine-greets-with-too-many-threads.md) | partly fixed |
 | [A node that kept stalling or crashing kept its load, and nothing named it](sick-nodes-keep-their-load.md) | partly fixed |
 | [An edge on slow cores refuses stored video that a faster one carries](slow-cores-refuse-stored-video.md) | open |
+| [Victims whose handshakes wait for full cores take too many streams](slow-handshakes-scatter-victims.md) | open |
 | [Ten small faults of the pages](small-faults-of-the-pages.md) | partly fixed. The dashboard still names its busiest lectures by number |
+| [After an edge's stall, a routine save can wait over a second](stalled-edge-answers-saves-late.md) | open |
 | [Edges give new streams to a server that keeps stalling](stalling-server-is-used-again.md) | fixed, but for lectures from a bucket |
 | [Play soon after a paused seek or a scrub waits behind the sharp picture](still-delays-play.md) | open |
 | [Hosts that take much of a machine's time break the rate, and delay saves](stolen-time-breaks-promises.md) | open |
@@ -93,10 +108,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [As a cut of the store heals, a ticket lists none of the student's places](ticket-lists-no-places.md) | fixed, in that the ticket says so |
 | [A launch's token stayed in the browser's history](token-stays-in-history.md) | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too |
 | [Two rate violations among 5,000 viewers of real video](two-unexplained-violations-of-real-video.md) | open, and not traced |
+| [Stored video costs more than in 0.6.0](video-costs-more.md) | open, and not traced |
 | [A waiting crowd on a slow link delays a failure's victims](waiting-crowd-delays-victims.md) | open |
+| [The web player's record does not show an edge's call to ask again](web-record-lacks-calls.md) | open |
 | [A replica that woke from a freeze brought back replaced places](woken-replica-revives-places.md) | fixed, but for a limit: two viewings that continue from different frames of a third, and save in the other order to a replica that lags |
 | [A young audience in zones passes the bound on streams](young-audience-in-zones-passes-bound.md) | open |
-| [A young cluster with memory refused newcomers for eight seconds](young-cluster-refuses-for-eight-seconds.md) | open |
+| [Three zones sometimes refuse a start just before they are full](zones-refuse-just-before-full.md) | open, and not traced |
 
 ## Limits of the design
 
@@ -133,6 +150,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Back within one page still used another course's token](back-uses-other-course.md)
 - [Back to one course's lecture used another course's token](back-uses-other-courses-token.md)
 - [With storage denied, Back showed the last student's page](back-without-storage-shows-last-student.md)
+- [The first step of an upgrade hung, and advised founding an empty store](backup-before-upgrade-advises-founding.md)
 - [A sign-out from 0.5.0 or another machine never reached the ledger, so a restore undid it](backup-leaves-sign-out-off-ledger.md)
 - [The nightly backup passed although its ledger was lost](backup-passes-with-lost-ledger.md)
 - [A backup made an outdated ledger pass](backup-vouches-for-outdated-ledger.md)
@@ -251,8 +269,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A click as a course page's cover went answered the offer beneath it](double-click-through-cover.md)
 - [A drained node that was broken counted as ready just after its undrain](drain-hides-fault.md)
 - [`convoy drain` emptied the last edge that could serve](drain-last-ready-edge.md)
-- [`convoy drain` emptied the last edge that could check tokens](drain-leaves-keyless-edge.md)
 - [Any small trouble let a drain leave only a keyless edge](drain-leaves-keyless-edge-again.md)
+- [`convoy drain` emptied the last edge that could check tokens](drain-leaves-keyless-edge.md)
 - [A drain that only its node had heard was lost when both it and the director restarted](drain-lost-after-etcd-outage.md)
 - [`drain` exits with 0 for an edge that the director cannot hear](drain-misses-unheard-edge.md)
 - [`drain` exits with 0 for a stream server that the director cannot hear](drain-misses-unheard-server.md)
@@ -365,8 +383,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [When a cut of the store heals for all edges at once, the director drains some of them](healed-cut-drains-edges.md)
 - [A premiere on edges that have just started can move over a twentieth of the viewers](herd-on-young-edges-moves-many.md)
 - [With the preview on HLS, the editor's "here" buttons give 0:00](here-buttons-give-zero-on-hls.md)
-- [The editor's "here" buttons missed a seek in a lecture with no picture](here-buttons-miss-seek-in-sound.md)
 - [With the quality "Sound only", "Start here" took 0:00 after a seek](here-buttons-miss-seek-in-sound-quality.md)
+- [The editor's "here" buttons missed a seek in a lecture with no picture](here-buttons-miss-seek-in-sound.md)
 - [In a frame, an offer that was scrolled away at once counted as read](hidden-frame-reads-offer.md)
 - [The page after a hidden lecture began the list again](hidden-lecture-restarts-course-list.md)
 - [A hidden lecture told its own students that they had no access](hidden-lecture-says-no-access.md)
@@ -407,19 +425,19 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An edge that restarted with no director served nobody](K10-director.md)
 - [K10: a stream server that restarted without its bucket played nothing](k10-no-start-without-bucket.md)
 - [K11: four hung lectures stopped every other lecture](k11-four-hung-files.md)
-- [K13: the audit's `burst` refused plays while over 6% of the slots were free](K13.md)
 - [Victims of an edge that had been overloaded went on unsaved](K13-frozen-after-overload-goes-on-unsaved.md)
+- [K13: the audit's `burst` refused plays while over 6% of the slots were free](K13.md)
 - [K14: screens stall when buffers hide demand that has no slot](k14-buffered-speed-change.md)
 - [After a lone edge's outage, a distant store was called `no_quorum`](K14-sent-back-with-healthy-store.md)
-- [K15: an edge's death on a stated link harmed the survivors' viewers](K15.md)
 - [A late save brought back a place that had been replaced](K15-own-outage-revives-old-place.md)
+- [K15: an edge's death on a stated link harmed the survivors' viewers](K15.md)
 - [A sitting within an outage stayed behind an older place](K16-sitting-in-outage-goes-second.md)
 - [The protocol's text said that a position past the end is saved as the length](K17-position-past-the-end-is-kept.md)
-- [K18: a node shed a second time on 0.3 s of measurement](K18.md)
 - [The retry of an edit that was made reported a conflict](K18-retry-of-made-edit-conflicts.md)
+- [K18: a node shed a second time on 0.3 s of measurement](K18.md)
 - [A held-up deletion discarded an upload that had been finished since](K19-held-up-deletion-discards-retried-upload.md)
-- [A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance](K2.md)
 - [A grown shard served as its old three](K2-grown-shard-serves-as-three.md)
+- [A restore kept the older place of a store that had gone back, and ranked two stores' backups by chance](K2.md)
 - [A restore with the cluster down reused an id](K20-restore-while-down-reuses-id.md)
 - [Recovery took just over 3 s when faults coincide](K21.md)
 - [A cue's malformed times were shown as words](K22-malformed-times-show-as-words.md)
@@ -429,8 +447,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A link that was used after the backup opens again](K26-spent-link-opens-after-restore.md)
 - [Whoever reached etcd could drain a node or name a director](K27.md)
 - [One flood of connections kept every newcomer waiting](K28.md)
-- [Places saved before a restore went to another issuer's students](K3.md)
 - [A restore deleted a place that both the store and its backup held](K3-restore-pushes-out-live-place.md)
+- [Places saved before a restore went to another issuer's students](K3.md)
 - [Two readings of the figures showed one student's viewing](K30-two-readings-show-one-student.md)
 - [One pass takes a stream from the reserve on each edge](K31-one-pass-takes-reserve-on-each-edge.md)
 - [A conversion could fill the disk under an upload, and had no bound in all](K32-conversion-fills-disk.md)
@@ -441,8 +459,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An edge with no director and no kept map refuses everyone](K45-edge-without-director-refuses-all.md)
 - [An edge with another library closed lectures on the other edges](K46-foreign-library-closes-lectures.md)
 - [Two openings of one link both lost](K47-both-openings-of-a-link-lose.md)
-- ["Continue" returned a save that was answered with `ticket`](K5.md)
 - [A WAV file with a hole of zeros was ingested with no warning](K5-zeroed-sound-passes-in-silence.md)
+- ["Continue" returned a save that was answered with `ticket`](K5.md)
 - [A cut that resets connections leaves the director's zone unsaved](K51-reset-zone-stays-unsaved.md)
 - [A writer that froze while clearing drafts held up the others](K52-frozen-ingest-holds-up-writers.md)
 - [K6: a list took an edited recording for its original](k6-same-samples.md)
@@ -483,6 +501,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A cue after the lecture's end made the download as long as itself](late-cue-stretches-download.md)
 - [A first frame that misses the player's deadline is called a lack of slots](late-first-frame-says-no-slot.md)
 - [`convoy load` counted a late recovery as a wrong frame too](late-rewind-counts-as-wrong-frame.md)
+- [A viewing that had played 30 s was pushed out as a glance](late-sitting-leaves-a-glance.md)
 - [A `start` that was set after the load did nothing](late-start-ignored.md)
 - [A write with an unknown outcome was reported as a plain failure](late-write-reported-as-failure.md)
 - [A backup made after `erase` held the student](later-backup-holds-erased-student.md)
@@ -556,8 +575,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A new platform key under the old id was not fetched](new-key-same-kid-refused.md)
 - [With a new cluster secret, an outdated ledger brought an erased student back](new-secret-passes-outdated-ledger.md)
 - [A new token was not used after a refused load](new-token-ignored-after-refusal.md)
-- [After a change of token, one student's place was saved over another's](new-token-overwrites-other-student.md)
 - [A viewing went on under the next student's token](new-token-overwrites-other-student-page.md)
+- [After a change of token, one student's place was saved over another's](new-token-overwrites-other-student.md)
 - [The next lecture's token lost the last save](next-lectures-token-drops-save.md)
 - [The next student got the place at which the last had left HLS](next-student-gets-place-from-hls.md)
 - [The next student on a page continued from the last one's place](next-student-gets-unsaved-place.md)
@@ -649,6 +668,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A pick gave a link with no host](pick-gives-relative-link.md)
 - [A plain link's token stays in the browser's history](plain-link-stays-in-history.md)
 - [An ordinary VP8 file was refused as several recordings](plain-vp8-refused.md)
+- [A planned fault missed the busiest node of a host that had many](planned-fault-misses-the-busiest.md)
 - [A platform's clock that was far ahead went unnoticed](platform-clock-ahead-accepted.md)
 - [In a frame, "Play from" never played while "Continue" was below the window](play-button-never-plays.md)
 - [After a trim, "Play it" went to another place](play-it-starts-elsewhere.md)
@@ -864,6 +884,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [With no director, room that a node gives up at a stall does not come back](stall-without-director-closes-node.md)
 - [`/start` answered before the release](start-before-release.md)
 - [A read that lagged during a listing was never repeated](start-in-lag-keeps-lecture-open.md)
+- [A page from a starting edge was refused while other edges had room](starting-edge-names-only-itself.md)
 - [`convoy stats` always failed with an encrypted etcd](stats-etcd-tls.md)
 - [During an upgrade, `positions status` advised `accept-loss`](status-advises-loss-in-upgrade.md)
 - [The installation's last check showed false TROUBLE lines](status-alarms-after-install.md)
@@ -884,6 +905,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A studio that started before its mount confirmed uploads, and lost them](studio-before-mount-loses-upload.md)
 - [Without a quorum, a studio took a spent link](studio-takes-spent-link.md)
 - [A studio without FFmpeg failed others' uploads](studio-without-ffmpeg-fails-others-uploads.md)
+- [A replica that kept stalling was named late](stuttering-replica-named-late.md)
 - [Common SubRip styling showed as text](styling-orders-shown-as-text.md)
 - [Subtitle tracks lost backslashes and gained others](subtitle-track-garbled.md)
 - [A superseded viewing was sent back](superseded-viewing-is-sent-back.md)
@@ -970,6 +992,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [After two disks were lost, the only device that played was told `superseded`](went-back-supersedes-lone-device.md)
 - [A platform could not withdraw its last key](withdrawn-keys-still-trusted.md)
 - [A studio that woke published a lecture that had been removed](woken-studio-revives-removed-lecture.md)
+- [One costly second closed a lightly loaded machine for fifteen](young-cluster-refuses-for-eight-seconds.md)
 - [An AVI file whose end was still zeros lost that part unnoticed](zero-padded-avi-loses-end.md)
 - [Sixteen zero bytes shut every signed-in student out of an edge](zeroed-record-shuts-out-sign-ins.md)
 - [Zeros in an AVI file that was written to a pipe lose that part unnoticed](zeros-in-piped-avi-silent.md)

@@ -12,7 +12,7 @@ that has too many packets already, it lengthens the queue. In that rush, 52 to 7
 On the emulator, holding each link for 100 ms every second raised the packets of mostly lone viewers by 26%, at `cf60423a`. A class that was merging gained only 2% when three links in five were held so, but 18% from a round trip of 10 ms.
 These are one run each, with about 1,000 viewers. They do not show how many of the night's stalls the added packets caused.
 
-**A cure to try.** An edge can tell a shared queue from a viewer's own link, as many of its viewers are late at the same moments. It should take such delays off their reports, as it does [its own](own-stalls-mark-paths-rough.md).
-Those viewers would then keep long messages, and have less room for the next delay. Which costs more has not been measured.
+**A cure that lost.** An edge could tell a shared queue from a viewer's own link, as many of its viewers are late at the same moments, and take such delays off their reports, as it does [its own](own-stalls-mark-paths-rough.md).
+But those viewers then have less room for the next delay. Behind replayed stalls, an edge that took no path for rough [sent 3 to 8% fewer packets, and broke the rate 13 to 58% more often](../twelve-frames.md#long-messages-behind-shared-delays).
 
 **Test.** None fails in CI. `convoy net rtt=10,hold=100/1 -- convoy bench …` prints the packets, to compare with `clean`.

@@ -12,7 +12,10 @@ From then on 78,000 to 110,000 played, of up to 317,000 viewers. It ended with 3
 Refusals are then right, but they came too late: the first was after 120 s, when 16,381 possible violations had been counted. The players share the cores, and [a rush can overfill such a machine](nodes-book-the-same-cores.md).
 Edges logged 34,936 stalls. They gave up a stream server 8,468 times for a stall of their own, and detached their viewers 648 times. The viewers' returns probably kept the machine full, which we did not trace.
 
-**Fix.** None. It needs a lower cost for young streams, and admission that closes before the machine is full.
+At `5d30f335` [a scale of 0.3 passed](../national-on-one-machine.md), with 70,000 playing on 14 cores. Two runs at 0.4 collapsed while the host took over a third of the machine.
+One had carried 82,000 on about 18 cores until then. The other let in nearly everybody: it had 17,009 refusals beside 8.8 million possible violations.
+
+**Fix.** It needs a lower cost for young streams. Admission [now closes sooner](../machine-budget.md#why-the-first-refusal-came-with-the-cores-full), which on four cores lessened the violations and did not end them.
 
 **Test.** None in the suite, as it takes a whole machine for a quarter of an hour:
 

@@ -9,6 +9,8 @@ An independent tester (a model) found it. With 124,000 viewers on 32 full cores 
 
 **Fix.** The director gives each machine [one budget](../machine-budget.md).
 
-**Still open.** If another program grows with the load, as players on the same cores do, a fast rush can still fill the machine before refusals begin. A machine that runs no edge has none, and nor has a link that nodes share. A zone's loss on full shared machines has not been shown to hurt nobody.
+It then still [closed with the cores full](../machine-budget.md#why-the-first-refusal-came-with-the-cores-full), as it took handshakes for idle time and kept its margin only of what the players left. Both are mended.
+
+**Still open.** Offered twice what fits, four cores that players share had 53 to 1,456 rate violations, where they had 2,664 to 6,045. Under a host's lasting theft, the door shuts only after about 30 s. A machine that runs no edge has none, and nor has a link that nodes share. A zone's loss on full shared machines has not been shown to hurt nobody.
 
 **Tests.** `MachineBudgets.*` and `MachineMeter.*`.

@@ -5,6 +5,7 @@
 **Cost:** time. No night has passed on separate machines
 
 [Two nights](../zones-on-separate-machines.md) showed it. In the second, three machines that lost 34 to 54% of their time were on the path of 90% of the violations. [Two later ones](../a-night-on-few-machines.md), on fewer machines, failed too.
+So did [two on half-idle networks](../a-night-on-half-idle-networks.md#why), where machines stalled while they lost 30% or more, and hardly otherwise. Nobody was refused in those.
 
 **Trace.** In the simulated cluster we took half of one machine's time for 30 s, in random slices, under 200 viewers. The figures are violations.
 

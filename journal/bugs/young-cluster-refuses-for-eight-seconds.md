@@ -1,17 +1,17 @@
-# A young cluster with memory refused newcomers for eight seconds
+# One costly second closed a lightly loaded machine for fifteen
 
-**State:** open
-**Cost:** About 390 refusals with `edge_full`, while 150 viewers played on four edges for 266 each
+**State:** fixed
+**Cost:** none found
 
-An independent tester (a model) found it, [once](../testing-long-messages.md). Four clusters shared two cores, of which about one was busy.
+An independent tester (a model) saw it [once](../testing-long-messages.md): a young cluster refused about 390 newcomers with `edge_full` between its seconds 8 and 16.
+[The audit](../audit-checked.md) then had up to 1,251 such refusals in 8 of 12 scenarios, some on cores that were a third busy.
 
-```sh
-convoy bench --trace class.csv --buffer 0 --slots 520 --edges 4 --stream-servers 4 --edge-memory 4
-```
+**Cause.** [A machine's budget](../machine-budget.md) left out earlier rounds with a light load, and of four rounds or fewer it took the lowest estimate.
+The nodes' start is a costly round with no viewer, so it gave the highest price: room for 201 viewers, where the next rounds gave about 1,600.
+That ruled from the eighth round, when the budget begins, until it left the window of fifteen. A later peak on a light machine would do the same.
 
-400 students arrived in 20 s. Most who came between 8 and 16 s were refused, long before the first fault, and two edges had no viewer. Every refusal was in time, and no node logged anything.
-The same run without memory, and with 0.6.0, had no such spell at the same moment. Nor had ten repeats of the first 18 s with memory, or ten without.
+**Fix.** Every round counts, but a light one for no more than any heavy one after it. So it still keeps no door open for a herd, and four light rounds outvote a peak.
 
-**Cause.** Unknown, as the record lacks `short_of`. Memory may have no part in it. That empty edges took nobody suggests [the machine's budget](../machine-budget.md), which other programs on the same cores lower.
+**Wrong guess.** We first counted only the light rounds since the last heavy one. One more heavy round then brought the start's estimate back, and 85 were refused.
 
-**Test.** None.
+**Test.** `MachineBudgets.ForgetOneCostlySecondOfALightMachine` fails without the fix, and with that first attempt.

@@ -116,9 +116,9 @@ def layout_of(results: Results) -> verdict.Layout:
 
 def judge_players(report: Json, violations: list[Json]) -> Json:
     violations.sort(key=lambda each: float(each["time"]))
-    kept = ("students", "refused", "violations", "rate_violations", "first_frame_ms", "slow_starts",
-            "recovery_ms", "failures", "in_own_zone", "excused_by_failures", "unexplained_outages",
-            "handovers", "connections_opened")
+    kept = ("students", "refused", "refused_by_reason", "refused_by_second", "violations", "rate_violations",
+            "first_frame_ms", "slow_starts", "recovery_ms", "failures", "in_own_zone", "excused_by_failures",
+            "unexplained_outages", "handovers", "connections_opened")
     return (
         {key: report[key] for key in kept}
         | verdict.tally(report, violations)

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from itertools import accumulate
+from operator import attrgetter
 from statistics import median
 from typing import NamedTuple
 
@@ -54,11 +55,15 @@ class Timeline:
         """They are in order of their starts."""
         self.stalls = stalls
         self.starts = [stall.start - CLOCKS for stall in stalls]
-        self.reach = list(accumulate((stall.felt_until for stall in stalls), max))
+        self.ends = [stall.felt_until for stall in stalls]
+        self.reach = list(accumulate(self.ends, max))
 
     def during(self, start: float, end: float) -> list[Stall]:
-        near = self.stalls[bisect_left(self.reach, start) : bisect_right(self.starts, end)]
-        return [stall for stall in near if start <= stall.felt_until]
+        near = range(bisect_left(self.reach, start), bisect_right(self.starts, end))
+        return [self.stalls[index] for index in near if start <= self.ends[index]]
+
+    def any_during(self, start: float, end: float) -> bool:
+        return bisect_left(self.reach, start) < bisect_right(self.starts, end)
 
 
 class Use(NamedTuple):
@@ -75,26 +80,26 @@ def packet_rate(uses: list[Use]) -> float:
 
 
 def share_of_ticks(uses: list[Use], field: str) -> float:
-    ticks = sum(use.busy + use.idle + use.stolen for use in uses)
-    return sum(int(getattr(use, field)) for use in uses) / max(ticks, 1)
+    ticks = sum([use.busy + use.idle + use.stolen for use in uses])
+    return int(sum(map(attrgetter(field), uses))) / max(ticks, 1)
 
 
 class Machine:
     """One host's log, with times in seconds of the run."""
 
-    LINE = re.compile(r"^(\w+) (\d+\.\d{3}) (\d+) ([\w. -]+)\n", re.MULTILINE)
+    USE = re.compile(r"^used (\d+\.\d{3}) (\d+) (-?\d+) (-?\d+) (-?\d+) (-?\d+)\n", re.MULTILINE)
+    EVENT = re.compile(r"^(stopped|held|lost|silent) (\d+\.\d{3}) (\d+) ([\w. -]+)\n", re.MULTILINE)
 
     def __init__(self, host: str, log: str, start: float) -> None:
         self.uses: list[Use] = []
         self.events: list[Stall] = []
-        for kind, unix_time, millis, detail in self.LINE.findall(log):
+        for unix_time, millis, busy, idle, stolen, packets in self.USE.findall(log):
             began = float(unix_time) - start
-            ended = began + int(millis) / 1000
-            if kind == "used" and re.fullmatch(r"(-?\d+ ){3}-?\d+", detail):
-                self.uses.append(Use(began, ended, *map(int, detail.split())))
-            elif kind in ("stopped", "held", "lost", "silent"):
-                hosts = (host,) if kind == "stopped" else (detail, host)
-                self.events.append(Stall(began, ended, kind, hosts))
+            self.uses.append(Use(began, began + int(millis) / 1000, int(busy), int(idle), int(stolen), int(packets)))
+        for kind, unix_time, millis, detail in self.EVENT.findall(log):
+            began = float(unix_time) - start
+            hosts = (host,) if kind == "stopped" else (detail, host)
+            self.events.append(Stall(began, began + int(millis) / 1000, kind, hosts))
         self.ends = [use.end for use in self.uses]
         self.rates: dict[int, float | None] = {}
 
@@ -159,17 +164,27 @@ def timelines(stalls: list[Stall], keys_of: Callable[[Stall], Iterable[Hashable]
     return defaultdict(lambda: Timeline([]), {key: Timeline(found) for key, found in lists.items()})
 
 
-def machine_at_fault(stall: Stall, by_host: dict[Hashable, Timeline]) -> str:
-    """Of a path's two ends, it is the one that had stopped then, or else had more paths in trouble."""
-    if len(stall.hosts) == 1:
-        return stall.hosts[0]
+class Troubles:
+    """A bad machine has hundreds of stalls at once, so this looks at each of its paths and not at each stall."""
 
-    def trouble(host: str) -> tuple[bool, int]:
-        beside = by_host[host].during(stall.start, stall.end)
-        return any(each.kind == "stopped" for each in beside), len({h for each in beside for h in each.hosts})
+    def __init__(self, stalls: list[Stall]) -> None:
+        self.stops = timelines(stalls, lambda stall: stall.hosts if stall.kind == "stopped" else ())
+        paths = timelines(stalls, lambda stall: [frozenset(stall.hosts)] if len(stall.hosts) == 2 else [])
+        self.paths: dict[str, list[Timeline]] = defaultdict(list)
+        for path in paths.values():
+            for host in path.stalls[0].hosts:
+                self.paths[host].append(path)
 
-    sender, receiver = map(trouble, stall.hosts)
-    return "" if sender == receiver else stall.hosts[receiver > sender]
+    def machine_at_fault(self, stall: Stall) -> str:
+        """Of a path's two ends, it is the one that had stopped then, or else had more paths in trouble."""
+        if len(stall.hosts) == 1:
+            return stall.hosts[0]
+        start, end = stall.start, stall.end
+        sender, receiver = (
+            (self.stops[host].any_during(start, end), sum(path.any_during(start, end) for path in self.paths[host]))
+            for host in stall.hosts
+        )
+        return "" if sender == receiver else stall.hosts[receiver > sender]
 
 
 class Probes:
@@ -191,8 +206,9 @@ class Probes:
         stalls = sorted((s for s in stalls if s.length > COVERED), key=lambda stall: stall.start)
         by_host = timelines(stalls, lambda stall: stall.hosts)
         most = {host: self.most_carried(host, by_host[host].stalls, end) for host in machines}
+        troubles = Troubles(stalls)
         self.stalls = [
-            replace(stall, blame=self.blame(stall, most), machine=machine_at_fault(stall, by_host)) for stall in stalls
+            replace(stall, blame=self.blame(stall, most), machine=troubles.machine_at_fault(stall)) for stall in stalls
         ]
         self.by_place = timelines(self.stalls, lambda stall: [frozenset(stall.hosts)])
 

@@ -12,6 +12,10 @@ def counts(by_name: Json) -> str:
     return ", ".join(f"{name} {count:,}" for name, count in by_name.items()) or "none"
 
 
+def worst_seconds(by_second: Json) -> str:
+    return counts({f"{at} s:": count for at, count in Counter(by_second).most_common(LISTED)})
+
+
 def length(stall: Json) -> float:
     return float(stall["end"] - stall["start"])
 
@@ -76,14 +80,15 @@ def starts(players: Json) -> Iterator[str]:
             f"{times['p999']:.0f} ms, max {times['max']:.0f} ms; "
             f"{times.get('slow', sum(slow['by_second'].values())):,} over {slow['over_ms']:.0f} ms"
         )
-    worst = Counter(slow["by_second"]).most_common(LISTED)
-    yield f"  the seconds with most of those: {counts({f'{at} s:': n for at, n in worst})}"
+    yield f"  the seconds with most of those: {worst_seconds(slow['by_second'])}"
 
 
 def group(name: str, players: Json, hosts: Json) -> Iterator[str]:
     hours = max(players["viewer_hours"], 0.1)
     handovers, recovery = players["handovers"], players["recovery_ms"]
     yield f"{name} players: {players['students']:,} students, {hours:,.1f} viewer-hours, {players['refused']:,} refused"
+    if players["refused"]:
+        yield f"  refusals: {counts(players['refused_by_reason'])}; most at {worst_seconds(players['refused_by_second'])}"
     yield f"  violations: {counts(players['violations'])}"
     yield f"  rate violations a viewer-hour: {players['rate_violations_per_viewer_hour']}"
     yield f"  explained: {players['explained']:,}, which touch {players['share_touched']:.2%} of the students"

@@ -3,6 +3,7 @@
 import re
 from collections import defaultdict
 from itertools import pairwise
+from operator import itemgetter
 from statistics import mean, median
 
 from results import Json, Results
@@ -19,9 +20,10 @@ PACKET_COUNTERS = {
 
 def series(samples: list[Json], start: float, end: float, *keys: str) -> list[list[Json]]:
     found = defaultdict(list)
+    needed, key_of = set(keys), itemgetter(*keys)
     for sample in samples:
-        if start <= sample["time"] <= end and all(key in sample for key in keys):
-            found[tuple(sample[key] for key in keys)].append(sample)
+        if start <= sample["time"] <= end and needed <= sample.keys():
+            found[key_of(sample)].append(sample)
     return list(found.values())
 
 

@@ -41,10 +41,7 @@ stored() {
 
 # "LOAD NODE" for each of this host's nodes that answers, or "LOAD ZONE" for each of its edges.
 own_loads() {
-  local candidates names
-  candidates=$(awk -v host="$host" -v role="$role" '
-    $3 == host && $2 == role { print $1, $1 }
-    $3 == host && $2 == "edge" && role == "zone" && $6 != "-" { print $1, $6 }' "$bundle/processes")
+  local names
   [[ $candidates ]] || return 0
   mapfile -t names < <(cut -d' ' -f1 <<<"$candidates")
   # It prints a line for each name, in their order.
@@ -52,14 +49,19 @@ own_loads() {
     sed -nE 's/^\S+ (\S+) .*"load":([^,}]+).*/\2 \1/p'
 }
 
-sleep_until $((time - 5))
+candidates=$(awk -v host="$host" -v role="$role" '
+  $3 == host && $2 == role { print $1, $1 }
+  $3 == host && $2 == "edge" && role == "zone" && $6 != "-" { print $1, $6 }' "$bundle/processes")
+# Its nodes are asked in turn, so a host with many begins sooner.
+sleep_until $((time - 5 - $(wc -l <<<"$candidates") / 10))
 store loads "$(own_loads)"
 sleep_until $((time - 3))
 for _ in {1..20}; do
-  choice=$(stored loads | awk 'NF { sum[$2] += $1 } END { for (each in sum) print sum[each], each }' |
-    sort --general-numeric-sort | awk 'END { print $2 }')
-  if [[ $choice ]]; then
-    store choices "$choice"
+  loads=$(stored loads | awk 'NF { sum[$2] += $1 } END { for (each in sum) print sum[each], each }' |
+    sort --general-numeric-sort)
+  if [[ $loads ]]; then
+    echo "victim.sh: the highest of $(wc -l <<<"$loads") loads is ${loads##*$'\n'}" >&2
+    store choices "${loads##* }"
     stored choices | sed -n 1p
     exit
   fi

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -33,10 +34,15 @@ def conditions(stage: Stage) -> Result:
     slots = statistics.median(sample.used_slots for sample in samples) / stage.traffic.slots
     reports = [json.loads(record.with_suffix(".json").read_text()) for record in stage.records]
     lags = ("lag_ms", "read_lag_ms", "action_lag_ms")
+    # A record does not say what ran out. An edge that restarted has forgotten it.
+    short_of: Counter[str] = Counter()
+    for edge in stage.cluster.up("edge"):
+        short_of += stage.cluster.stats(edge).get("refused_for", {})
     return {
         "slots_used_percent": round(100 * slots),
         "largest_edge_mib": max(sample.largest_edge_mib for sample in samples),
         "busiest_edge_percent": round(100 * max(sample.busiest for sample in samples)),
+        "short_of": short_of,
         "load_average": round(os.getloadavg()[0], 1),
         "generator": {lag: max(part["generator"][lag]["max"] for part in reports) for lag in lags},
         "machine_stalls": stage.watch.stalls,

@@ -32,7 +32,7 @@ def check_nodes(stage: Stage) -> list[Violation]:
     """Every viewer has left by now. Slots are the one thing that only the servers can show."""
     cluster, end = stage.cluster, stage.history.end
     broken = [Violation("crash", end, f"{node} exited by itself") for node in cluster.crashed()]
-    broken += [Violation("cap", end, f"{node} passed its cap") for node in stage.watch.over_cap]
+    broken += [Violation("cap", end, f"{node} passed its cap") for node in stage.watch.over_cap()]
     time.sleep(1)
     stats = {node: cluster.stats(node) for node in set(cluster.nodes) - cluster.down - {"etcd"}}
     for node, counts in stats.items():

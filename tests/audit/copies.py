@@ -71,6 +71,7 @@ def watcher(stage: Stage, lecture: Lecture, second: int, sources: dict[int, str]
             if message["type"] == "source":
                 moves += sources.get(second) != message["server"]
                 sources[second] = message["server"]
+                stage.watch.light_viewers[message["server"]].add(second)
                 continue
             require(message["type"] == "frames", f"at {now:.1f} s, got {message}")
             run.times += [stage.now()] * (viewer.frames - len(run.times))

@@ -33,7 +33,8 @@ def judge_records(paths: list[Path], history: History) -> list[Findings]:
     for path, size in zip(paths, sizes):
         shares = max(min(cores * size // max(sum(sizes), 1), 8), math.ceil(size / SHARE_BYTES), 1)
         tasks += [(path, history, share, shares) for share in range(shares)]
-    with get_context("spawn").Pool(min(cores, len(tasks))) as pool:
+    # At the lowest priority, as another scenario may be running on the same cores.
+    with get_context("spawn").Pool(min(cores, len(tasks)), os.nice, (19,)) as pool:
         return [found for part in pool.starmap(judge_share, tasks, 1) for found in part]
 
 

@@ -94,7 +94,7 @@ class Recovery:
         place = self.place_at(stall.start + STALL)
         sought = self.between(stall.start, stall.start + STALL, "seek")
         refused = self.between(stall.end - STALL, stall.end, "refused")
-        return bool(sought and refused and place and place.spare > REACH)
+        return bool(sought and refused and place and place.spare > 0)
 
     def unsaved_place(self, hit: Hit, lost: float | None, stall: Stall | None) -> str | None:
         flowing = next((t for run in self.socket for t in run.times if t >= hit.socket), math.inf)

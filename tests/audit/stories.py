@@ -156,6 +156,19 @@ def held_by_a_seek(took: float = 0.3) -> Record:
     )
 
 
+def held_with_little_video(took: float = 0.3) -> Record:
+    """The same with 0.4 s of video, so its place is the first missing frame."""
+    return in_order(
+        *[event(0, "play", 7, 100, 100), *feed(0, 100)],
+        *[*receive(0.01, 15, 100), *show(0.41, 15.02, 100)],
+        *[event(15.03, "seek", 5000), event(15.23, "refused", "no_slot", 1_000_000)],
+        *[event(15.1, "feed_lost", "interrupted"), *save(15.1, 475, took)],
+        event(15.5, "served_by", "edge", "stream-2"),
+        *without(show(15.24, 31, 466), "save", 15, 16),
+        *receive(15.5, 31, 475, stream=2),
+    )
+
+
 def stalling(until: float) -> Record:
     """Holds 0.4 s of video when the feed fails, halts it, and stalls until a new one flows."""
     return in_order(

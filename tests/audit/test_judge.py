@@ -20,11 +20,11 @@ from record import HEADER, checksum
 from stories import CALM, EDGE_FAILURE, FAULT, HISTORY, NO_QUORUM, Record
 from stories import added, changed, delayed, event, honest, without
 from test_calm import HandoverTest, LettingGoTest, StallTest
-from test_refusals import RefusalTest
+from test_refusals import CapTest, RefusalTest
 from viewer import judge_viewer
 
 # So that this file runs them too.
-__all__ = ["HandoverTest", "LettingGoTest", "RefusalTest", "StallTest"]
+__all__ = ["CapTest", "HandoverTest", "LettingGoTest", "RefusalTest", "StallTest"]
 
 SCARCITY = replace(HISTORY, without_capacity=[(15, 21)])
 BYSTANDER = History(31, [Fault(5, "kill edge", edges=["another"]), FAULT])
@@ -76,6 +76,7 @@ HONEST: dict[str, tuple[Record, History]] = {
     "a buffer that lasts": (s.buffered(), HISTORY),
     "a refused seek with video": (s.refused_with_video(), HISTORY),
     "a screen that a refused seek held": (s.held_by_a_seek(), HISTORY),
+    "the same with under a second of video": (s.held_with_little_video(), HISTORY),
     "a stall after a halt": (s.stalling(17), HISTORY),
     "a handover in flight": (HANDED_OVER, DEAF_EDGE),
     "a seek while paused": (s.seeking_while_paused(), CALM),
@@ -146,6 +147,7 @@ DOCTORED: list[tuple[Record, History, str]] = [
     (without(honest(), "saved", 15, 15.6), NO_QUORUM, "went on from 475"),
     (s.refused_with_video(0.6), HISTORY, "frames flowed at 353, acknowledged 351"),
     (s.held_by_a_seek(0.6), HISTORY, "frames flowed at 351"),
+    (s.held_with_little_video(0.6), HISTORY, "frames flowed at 466"),
     (HELD_WITH_NO_VIDEO, HISTORY, "went on from 475"),
     (FROZEN_WITH_VIDEO, HISTORY, "stalled with 4.76 s of video"),
     (s.rewinding(), HISTORY, "order: rewound although the store had a quorum"),

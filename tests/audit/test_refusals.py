@@ -1,4 +1,4 @@
-"""Doctored records for the check that nobody is refused while there is room."""
+"""Doctored records for the check that nobody is refused while there is room, and for the caps."""
 
 import unittest
 from unittest.mock import Mock
@@ -6,7 +6,7 @@ from unittest.mock import Mock
 from checks import check_admissions
 from findings import Findings, Refusal
 from history import Fault, History
-from watch import Sample
+from watch import Sample, Watch
 
 ROOMY = Sample(30, 80, 0, 100, 100, 50, 0.1)
 FEW_SLOTS = ROOMY._replace(used_slots=90)
@@ -50,3 +50,18 @@ class RefusalTest(unittest.TestCase):
             ([Fault(29, "kill edge", edges=["edge"], until=33)], False),
         ):
             self.assertEqual(is_just("edge_full", FEW_SLOTS, faults), just, faults)
+
+
+class CapTest(unittest.TestCase):
+    def test_only_a_light_lectures_viewers_may_have_streams_beyond_the_slots(self) -> None:
+        for used, streams, light, over in (
+            (10, 10, 0, False),
+            (10, 11, 0, True),
+            (8.1, 11, 3, False),
+            (10, 14, 3, True),
+            (10.1, 11, 3, True),
+        ):
+            watch = Watch(Mock(**{"shape.slots": 10}), lambda: 0, 1)
+            watch.most_used["s"], watch.most_streams["s"] = used, streams
+            watch.light_viewers["s"] = set(range(light))
+            self.assertEqual(bool(watch.over_cap()), over, (used, streams, light))

@@ -3,6 +3,7 @@
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -36,7 +37,10 @@ class Watch:
         self.over = threading.Event()
         self.class_sources: dict[str, tuple[str, str]] = {}
         self.samples: list[Sample] = []
-        self.over_cap: set[str] = set()
+        self.most_used: dict[str, float] = defaultdict(float)  # Slots, by stream server.
+        self.most_streams: dict[str, float] = defaultdict(float)  # In slots at the slowest speed.
+        # The bare viewers whom a server has fed a lecture of far less than a slot.
+        self.light_viewers: dict[str, set[int]] = defaultdict(set)
         self.stalls: list[tuple[float, float]] = []
 
     def follow_class(self, record: Path, load: int) -> None:
@@ -57,8 +61,9 @@ class Watch:
         while not self.over.wait(self.interval) and self.now() < end:
             servers = [stats for node in cluster.up("stream") if (stats := cluster.stats(node))]
             for stats in servers:
-                if max(stats["used_slots"], stats["peak_streams"] * slowest_speed) > slots:
-                    self.over_cap.add(stats["name"])
+                name, streams = stats["name"], stats["peak_streams"] * slowest_speed
+                self.most_used[name] = max(self.most_used[name], stats["used_slots"])
+                self.most_streams[name] = max(self.most_streams[name], streams)
             edges = cluster.up("edge")
             loads = [stats for edge in edges if (stats := cluster.stats(edge))]
             self.samples.append(
@@ -72,6 +77,14 @@ class Watch:
                     max(map(fullness, loads), default=0),
                 )
             )
+
+    def over_cap(self) -> list[str]:
+        return [
+            name
+            for name, used in self.most_used.items()
+            if max(used, self.most_streams[name] - len(self.light_viewers[name]))
+            > self.cluster.shape.slots
+        ]
 
     def time_the_machine(self) -> None:
         """A timer that fires late suggests that the nodes were kept waiting too."""

@@ -270,10 +270,11 @@ void Ledger::check_erased(const Floor& floor, const PositionRecord& record) {
 // It may be before its save is acknowledged, and it stays out when the others change browsers.
 void Ledger::note_pushed_out(const PositionRecord& record, const Places& offers) {
   for (const Place& row : record.rows) {
-    if (foreign_.contains(row.viewing) || row.is_glance() || find(offers, row.viewing) != nullptr)
-      continue;
+    if (foreign_.contains(row.viewing) || row.is_glance()) continue;
     Viewing& viewing = viewings_[row.viewing];
-    if (is_pushed_out(row.viewing, viewing.saves.at(row.sequence), &row, offers))
+    if (find(offers, row.viewing) != nullptr)
+      viewing.pushed_out_at.reset();
+    else if (is_pushed_out(row.viewing, viewing.saves.at(row.sequence), &row, offers))
       viewing.pushed_out_at = row.frame;
   }
 }

@@ -259,7 +259,8 @@ inline make_row(r, k) {
              (BUG != FORGET_THE_SOURCES_PLAY &&
               (source != NOBODY -> ROW(r, source).real : S.from != 0 && !IS_KNOWN(r)));
   NEW.time = (S.paused -> S.played_until : MAX(S.came, after));
-  NEW.renewed = MAX(MIN(PLAYED_AFTER, DATE), MARK(r, ME).time);
+  NEW.renewed = (PLAYED_AFTER == ROW(r, ME).rank -> ROW(r, ME).renewed : MIN(PLAYED_AFTER, DATE));
+  NEW.renewed = MAX(NEW.renewed, MARK(r, ME).time);
   NEW.time = MAX(NEW.time, MAX(NEW.renewed, record[r].generation + 1));
   if
   :: first == ME -> NEW.rank = MAX(1, MIN(PLAYED_AFTER, NEW.time))

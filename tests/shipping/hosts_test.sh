@@ -24,13 +24,35 @@ mkdir -p "$1" && cd "$1" && exec bash -c "$2"
 SHELL
 chmod +x local-shell
 
+# A host needs time for each node that it asks, and the busiest may be the last of many.
+choose_among_many() {
+  local port=$((FIRST_PORT - 4000)) etcd fault choices
+  mkdir many
+  cp "$scripts/victim.sh" many/
+  printf '%s\n' "etcd-1 etcd 127.0.0.1 $port" "stream-0 stream small" stream-{1..60}" stream large" >many/processes
+  cat >many/host.sh <<'STATS'
+#!/usr/bin/env bash
+for name in "${@:3}"; do sleep 0.05 && echo "{\"load\":${name#stream-}}"; done
+STATS
+  chmod +x many/host.sh
+  etcd --data-dir many/data --{listen,advertise}-client-urls="http://127.0.0.1:$port" \
+    --listen-peer-urls "http://127.0.0.1:$((port + 1))" 2>/dev/null &
+  etcd=$! fault=$((EPOCHSECONDS + 14)):kill:stream
+  choices=$(many/victim.sh small "$fault" & many/victim.sh large "$fault") || true
+  kill "$etcd"
+  [[ $choices == $'stream-60\nstream-60' ]] || { echo "the hosts chose $choices" >&2 && return 1; }
+}
+
 export CONVOY SSH=$root/local-shell FIRST_PORT=$((8200 + RANDOM % 60 * 32))
 "$CONVOY" workload steady-brief --scale 0.005 --until 18 >trace.csv
 "$scripts/bundle.sh" hosts trace.csv bundle edge.capacity=500
 FIRST_PORT=$((FIRST_PORT - 2000)) "$scripts/bundle.sh" zones trace.csv zones-bundle edge.capacity=500
+choose_among_many &
+chooser=$!
 "$scripts/run-over-ssh.sh" zones-bundle zones-results 6:kill:zone &
 "$scripts/run-over-ssh.sh" bundle results 6:kill:edge
 wait $!
+wait "$chooser"
 "$scripts/merge.sh" zones-results --json | jq --exit-status '
   .recovery_ms.viewers > 0 and (.run.faults | length) >= 6 and .verdict.result == "pass"'
 "$scripts/merge.sh" results --json | jq --exit-status '

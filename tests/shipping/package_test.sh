@@ -14,7 +14,9 @@ for role in stream edge store director studio; do
   grep -q "^ExecStart=/usr/bin/convoy $role " "lib/systemd/system/convoy-$role@.service"
 done
 grep -q 'journal/.* in the source' usr/share/doc/convoy/scale.md
-if grep -F '](../' usr/share/doc/convoy/*.md; then exit 1; fi
+grep -qF '](CHANGELOG.md)' usr/share/doc/convoy/operations.md
+grep -ohP '\]\((?!https?:)\K[^)#]+' usr/share/doc/convoy/*.md | sort -u |
+  (cd usr/share/doc/convoy && xargs ls >/dev/null)
 promtool check rules --lint-fatal usr/share/convoy/alerts.yml >/dev/null
 promtool test rules "$here/alerts_test.yml" >/dev/null
 convoy keys --config usr/share/convoy/convoy.toml create >/dev/null

@@ -14,6 +14,7 @@ struct Failure {
   const char* name;
   int victims;
   void (*strike)(Cluster&, Node&);
+  bool still_sends = false;
 };
 
 void PrintTo(const Failure& failure, std::ostream* out) { *out << failure.name; }
@@ -22,7 +23,8 @@ const Failure kFailures[] = {
     {"Kill", 3000, [](Cluster& cluster, Node& node) { cluster.kill(node); }},
     {"Freeze", 3000, [](Cluster& cluster, Node& node) { cluster.freeze(node); }},
     {"Cut", 3000, [](Cluster& cluster, Node& node) { cluster.isolate(node); }},
-    {"CutInwards", 300, [](Cluster& cluster, Node& node) { cluster.cut("*", node.name(), node); }},
+    {"CutInwards", 300, [](Cluster& cluster, Node& node) { cluster.cut("*", node.name(), node); },
+     /*still_sends=*/true},
     {"CutOutwards", 300, [](Cluster& cluster, Node& node) { cluster.cut(node.name(), "*", node); }},
 };
 
@@ -72,13 +74,14 @@ TEST_P(Crash, OfAStreamServerIsMendedInASecondWithNoReconnect) {
   const check::Verdict verdict = busy.simulation.verdict(busy.crowd);
   EXPECT_EQ(verdict.victims, GetParam().victims);
   const check::Findings& findings = busy.simulation.findings(busy.crowd);
+  EXPECT_GE(std::ssize(findings.outages), GetParam().victims);
   for (const check::Outage& outage : findings.outages) {
     ASSERT_NE(outage.services.back().stream_server, server.name());
     ASSERT_LE(outage.services.back().from, kFault + 1s);
   }
   // Its first frame may come later only to those who have the frames before it to show.
-  const bool froze = findings.freezes.max(kFault, kEnd) > 0;
-  EXPECT_LE(verdict.recovery.max, 1s + (froze ? 0s : kLongestLead));
+  const bool covered = GetParam().still_sends && findings.freezes.max(kFault, kEnd) == 0;
+  EXPECT_LE(verdict.recovery.max, 1s + (covered ? kLongestLead : 0s));
   EXPECT_EQ(total(busy.cluster, &EdgeStats::recovered), 0);
   EXPECT_LE(busy.simulation.peak_streams(kFault, kEnd), busy.streams_before + kNewcomers);
 }

@@ -143,8 +143,12 @@ class MulticastWithStalls : public Multicast {
     simulation_.finish();
     EXPECT_THAT(simulation_.broken_invariants(), ::testing::IsEmpty());
     std::size_t broken = 0;
-    for (std::size_t audience = 0; audience < kMachines; ++audience)
+    for (std::size_t audience = 0; audience < kMachines; ++audience) {
       broken += expect_only(simulation_, audience, {"from nominal"}, kLoss + 2s);
+      EXPECT_THAT(simulation_.broken_promises(audience),
+                  ::testing::Each(::testing::ContainsRegex(
+                      "s: -[4-6]\\.[0-9]+% from nominal .* and -[4-6]\\.[0-9]% by count")));
+    }
     return broken;
   }
 };

@@ -1,8 +1,14 @@
-#include "simulation/scenario.h"
+#include "simulation/costs.h"
 
 namespace convoy::testing {
 namespace {
 
+using ::testing::ContainsRegex;
+using ::testing::Each;
+using ::testing::Not;
+
+constexpr const char* kTooMany = R"(\+([5-9]|[1-9][0-9])\.[0-9]+% (from nominal|by count))";
+constexpr const char* kTooFew = R"(-([5-9]|[1-9][0-9])\.[0-9]+% from nominal at the socket)";
 constexpr Duration kDelay = 250ms;
 // No window, and no window that a brake shapes, holds two of them.
 constexpr Duration kBetweenDelays = 21s;
@@ -163,6 +169,55 @@ TEST(AStallOf600Ms, OfAnyMachineOrItsNetworkMovesNobody) {
   for (std::size_t audience = 0; audience < 2 * kSpeeds.size(); ++audience) {
     EXPECT_EQ(simulation.verdict(audience).unexplained_outages, 0) << audience;
   }
+}
+
+// Lone viewers get the longest messages, and each one's stall meets them at another moment.
+std::vector<std::vector<std::string>> broken_by_a_stall_of(Duration length) {
+  constexpr LectureId kViewers = 20;
+  constexpr Duration kEnd = 95s;
+  Simulation simulation(kSeed, {});
+  for (LectureId viewer = 0; viewer < kViewers; ++viewer) {
+    TraceBuilder builder(kSeed, std::to_string(viewer) + "-");
+    builder.add(1s, builder.add_student(), Action::kPlay, viewer, 0);
+    const std::size_t audience = simulation.add({builder.build(), kEnd, 0s});
+    delay(simulation, simulation.machine_of(audience).address(), 30s + viewer * 23ms, length);
+  }
+  simulation.finish();
+  std::vector<std::vector<std::string>> broken;
+  for (LectureId viewer = 0; viewer < kViewers; ++viewer) {
+    // The windows that a stall can break have begun by then, so a later one would be an echo.
+    expect_only(simulation, viewer, {"from nominal", "no frame"}, 35s);
+    EXPECT_GT(simulation.findings(viewer).frames_shown, 0);
+    broken.push_back(simulation.broken_promises(viewer));
+  }
+  return broken;
+}
+
+TEST(ALongStall, OfUpToASecondOverfillsNoWindowAndHasNoEcho) {
+  for (Duration length = 500ms; length <= 1s; length += 100ms) {
+    EXPECT_THAT(broken_by_a_stall_of(length), Each(Each(Not(ContainsRegex(kTooMany)))))
+        << length / 1ms;
+  }
+}
+
+// The edge takes on some of these bursts, and leaves others.
+TEST(ALongStall, AtTheLimitOfTheBrakeHasNoEcho) {
+  for (Duration length = 1100ms; length <= 1500ms; length += 100ms) {
+    SCOPED_TRACE(length / 1ms);
+    broken_by_a_stall_of(length);
+  }
+}
+
+// Its burst breaks a window whatever is sent next, and a brake could only break another.
+TEST(ALongStall, ThatIsPastMendingIsFollowedByNoWindowWithTooFewFrames) {
+  for (const Duration length : {2s, 3s}) {
+    EXPECT_THAT(broken_by_a_stall_of(length), Each(Each(Not(ContainsRegex(kTooFew)))))
+        << length / 1ms;
+  }
+}
+
+TEST(KnownBug, AStallOfTwoSecondsOverfillsAWindow) {
+  EXPECT_THAT(broken_by_a_stall_of(2s), Each(::testing::Contains(ContainsRegex(kTooMany))));
 }
 
 // A fast stream gives back little in a window, so delays that recur would pile up in the brake.

@@ -56,12 +56,22 @@ TEST(Simulation, ASecondCutFromTheStoreSendsNobodyBack) {
   expect_a_good_run(908, Weather::kDisaster);
 }
 
+// A stranded edge asked one that had just died to relay, and then waited a second to ask another.
+TEST(Simulation, ADeadRelaySendsNobodyBack) { expect_a_good_run(91001687, Weather::kDisaster); }
+
 // It needs a routine save on its way as an edge is briefly cut off, which most courses have.
 TEST(Simulation, AStalledScreenDoesNotWaitOutNoQuorumTwice) {
   for (std::uint32_t number = 0; number < 4; ++number) {
     const OtherCourse course(number);
     expect_a_good_run(77019221, Weather::kNoQuorum);
   }
+}
+
+// An earlier seek's admission, which ends the old stream, crosses the next seek.
+TEST(KnownBug, ARefusedSeekCanLeaveAScrubbingViewerWithNoStream) {
+  const RunResult result = run_seed(91002500, Weather::kTenSlots);
+  EXPECT_THAT(result.problems, ::testing::ElementsAre(::testing::ContainsRegex(
+                                   R"(^rate at 4\.[0-9]+ s: -.* on the screen .*"a3")")));
 }
 
 TEST(Simulation, ASeedAlwaysGivesTheSameRun) {

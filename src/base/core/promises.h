@@ -24,9 +24,9 @@ inline constexpr Duration kRoughPathDelay = 360ms;
 inline constexpr Duration kLateFrame = 20ms;
 inline constexpr Duration kQuickestPathDoubt = 8ms;
 inline constexpr Duration kFastMargin = kLateFrame + kQuickestPathDoubt;
-// A brake mends a delay that, with a batch, comes to this, and so makes no longer gap itself. More
-// frames at once would not fit between a window's two limits, and holding them back would only
-// repeat the gap, 10 s later.
+// A brake makes no longer gap than this, and takes on no burst that would need one. More frames at
+// once would not fit between a window's two limits, and holding them back would only repeat the
+// gap, 10 s later.
 inline constexpr Duration kLongestBurst = 920ms;
 
 // Start: from a viewer's action to a first frame or a refusal.

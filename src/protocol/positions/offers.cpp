@@ -24,15 +24,18 @@ bool is_later(const Place* one, const Place* other) {
          std::tuple(!other->restored, other->time, other->rank, other->viewing);
 }
 
-// Its sum over some places names them.
-std::uint32_t name_of(const Place& place) {
-  const std::uint64_t viewing = boost::endian::native_to_big(place.viewing);
-  return XXH32(&viewing, sizeof viewing, 0);
+// A name for all of them but those left out, whatever their order.
+std::uint32_t name_of(const Offers& places, bool (Place::*is_left_out)() const) {
+  std::uint32_t name = 0;
+  for (const Place* place : places) {
+    const std::uint64_t viewing = boost::endian::native_to_big(place->viewing);
+    if (!(place->*is_left_out)()) name += XXH32(&viewing, sizeof viewing, 0);
+  }
+  return name;
 }
 
 bool notes_hold(const Offers& real) {
-  std::uint32_t crowd = 0;
-  for (const Place* place : real) crowd += place->is_pushed_out() ? 0 : name_of(*place);
+  const std::uint32_t crowd = name_of(real, &Place::is_pushed_out);
   return std::ranges::all_of(real, [&](const Place* place) {
     return !place->is_pushed_out() || place->crowd == crowd + place->frame;
   });
@@ -122,8 +125,7 @@ std::optional<PositionRecord> PositionRecord::with_turns(bool trusted) const {
   const bool crowded = rows.size() > kMostPlaces &&
                        std::ranges::count_if(rows, is_real) > std::ptrdiff_t{kMostPlaces};
   const Offers offers = crowded ? offers_of(*this, trusted) : Offers();
-  std::uint32_t crowd = 0;
-  for (const Place* offer : offers) crowd += offer->is_glance() ? 0 : name_of(*offer);
+  const std::uint32_t crowd = name_of(offers, &Place::is_glance);
   std::optional<PositionRecord> turned;
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const Place& row = rows[index];

@@ -94,7 +94,9 @@ PositionRecord row_and_mark(const PositionRecord& held, const PlaceUpdate& updat
   row.inherited = source != nullptr       ? inheritance_from(*source)
                   : is_new && update.from ? kPresumedFrames
                                           : 0;
-  WallTime renewed = std::min(update.played_after, row.time);
+  // An edge repeats the row's rank in every save, which tells of no press.
+  const bool echoes = own != nullptr && update.played_after == own->rank;
+  WallTime renewed = echoes ? own->renewed() : std::min(update.played_after, row.time);
   if (mark != nullptr) {
     row.inherited = std::max(row.inherited, mark->inherited);
     row.played = std::max<int>(row.played, mark->played - mark->inherited);
@@ -156,6 +158,11 @@ std::optional<PositionRecord> with_save(const PositionRecord& held, const PlaceU
   if (late && !adds_play) return std::nullopt;
 
   PositionRecord change = late ? PositionRecord() : row_and_mark(held, update);
+  // That play also ends a glance. It would lift a mark, so a replaced row does not get it.
+  if (late && own != nullptr && held.is_visible(*own)) {
+    change.rows = {*own};
+    change.rows[0].played = std::max(own->played, saved.played);
+  }
   change.generation = held.generation;
   change.day = update.day;
   if (held.redated != 0) change.redated = update.day;

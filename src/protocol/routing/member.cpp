@@ -113,7 +113,15 @@ std::uint64_t Member::route_revision(const RouteKey& group) const {
 wire::Route Member::route(Time now, const RouteKey& group, Frame lecture_frames) const {
   auto route = router_.route_for_edge(config_.self, cluster_clock(now), group, lecture_frames);
   if (route) return std::move(*route);
-  return {group.speed, lecture_frames, {{.edges = {config_.self.address}}}};
+  // A starting edge refuses everybody, so a page that it serves needs others to ask.
+  constexpr std::size_t kMostEdges = 4;
+  std::vector<Address> edges{config_.self.address};
+  for (const auto& [name, node] : config_.memory.map.nodes) {
+    if (!router_.map().nodes.empty() || edges.size() == kMostEdges) break;
+    if (node.role == NodeRole::kEdge && !node.draining && name != config_.self.name)
+      edges.push_back(node.address);
+  }
+  return {group.speed, lecture_frames, {{.edges = std::move(edges)}}};
 }
 
 std::optional<Address> Member::better_edge(Time now, const RouteKey& group, Frame lecture_frames,
@@ -242,7 +250,7 @@ Time Member::consult_witnesses(Time now) {
 Time Member::tend_link(Time now) {
   if (link_ != 0 && now >= last_heard_ + control::kLongestWait) give_up_link(now);
   first_poll_ = std::min(first_poll_, now);
-  if (link_ == 0) return std::min(calls_.poll(now, link_ != 0), recall_map(now));
+  if (link_ == 0) return std::min(calls_.poll(now, false), recall_map(now));
   const Time deadline = last_heard_ + control::kSilenceLimit;
   if (now >= deadline) {
     // If this process was the one that stalled, the director has nothing to answer yet.

@@ -24,6 +24,10 @@ double level_at(std::span<const Holding> pool, double total) {
   return high;
 }
 
+double reserve_for(double lost, double room, double largest) {
+  return std::min(lost, room - largest);
+}
+
 double newcomer_level(std::span<const Holding> pool, double reserve_nodes) {
   double room = 0;
   double largest = 0;
@@ -31,9 +35,8 @@ double newcomer_level(std::span<const Holding> pool, double reserve_nodes) {
     room += node.room;
     largest = std::max(largest, node.room);
   }
-  // Nothing is gained by keeping more than the other nodes could ever offer to victims.
-  const double reserve =
-      std::max(std::min(reserve_nodes * largest, room - largest), kLeastReserveOfLargest * largest);
+  const double reserve = std::max(reserve_for(reserve_nodes * largest, room, largest),
+                                  kLeastReserveOfLargest * largest);
   return level_at(pool, room - reserve);
 }
 

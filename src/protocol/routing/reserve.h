@@ -24,6 +24,10 @@ struct Holding {
 // The share of its room to which each node can be filled before the pool holds `total`.
 double level_at(std::span<const Holding> pool, double total);
 
+// The part of `room` that is kept free for the loss of `lost`. Nothing is gained by keeping more
+// than what lies outside the `largest` part that can fail, as only that could take its victims.
+double reserve_for(double lost, double room, double largest);
+
 // The share of its room up to which each node of the pool may take new demand, so that the pool
 // keeps a reserve that covers `reserve_nodes` times its largest node. It falls as nodes pass it
 // with owed demand, so an empty node takes no newcomer until the reserve is whole again.

@@ -9,18 +9,16 @@
 namespace convoy {
 namespace {
 
-// Beats are too far apart to show most stalls. So a node that is in doubt looks at the clock this
-// often, and a replica is in doubt for a while after it has been late.
+// Beats are too far apart to show most stalls. So a node that is taken out looks at the clock this
+// often, as does a replica, which has no frames to be late for.
 constexpr Duration kCloseWatch = 25ms;
-constexpr Duration kWaryFor = 30s;
 
 }  // namespace
 
 Time StallWatch::poll(Time now, Time due, bool taken_out) {
   due = std::max(due, std::exchange(last_poll_, now));
   if (idle_ && due < now - promise::kCoveredDelay) note({due, now});
-  if (role_ == NodeRole::kStore && due < now - 4 * kCloseWatch) wary_until_ = now + kWaryFor;
-  return taken_out || now < wary_until_ ? now + kCloseWatch : kNever;
+  return taken_out || role_ == NodeRole::kStore ? now + kCloseWatch : kNever;
 }
 
 void StallWatch::note(const Stall& stall) {

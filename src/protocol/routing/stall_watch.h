@@ -25,7 +25,6 @@ class StallWatch {
   NodeRole role_;
   bool idle_ = true;  // At its last report.
   Time last_poll_ = kNever;
-  Time wary_until_ = Time::min();
   Time noted_until_ = Time::min();
   Duration unreported_{};
   Time silence_reported_ = Time::min();  // When the last one began.

@@ -2,9 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
+#include <ranges>
 #include <utility>
 
+#include "protocol/routing/reserve.h"
 #include "roles/director/rounds.h"
+#include "roles/director/zone_levels.h"
 #include "roles/room/margins.h"
 
 namespace convoy {
@@ -36,36 +40,34 @@ struct Tenants {
   double idle = 0;  // This and `list_price` are sums over the edges.
   double list_price = 0;
   double viewers = 0;
+  double held_up = 0;
+  double sure = 0;  // The cores that they could have, whatever else runs.
+
+  // What they may run before the machine is `share` busy. The margin is a part of all the cores, as
+  // another program's work fills the same queues.
+  double room_up_to(double share) const {
+    // Work at a low priority counts as idle time, and handshakes are such work.
+    const double unused = std::max(idle / static_cast<double>(edges.size()) - greeting, 0.0);
+    const double others = std::max(cores - ran - unused, 0.0);
+    return std::max(share * cores - others, share * sure);
+  }
 };
 
 // The share of a machine's room that newcomers may fill. A node that fails on this machine leaves
 // its processor time to its victims, so the reserve covers only nodes elsewhere.
-double level_of(std::uint64_t machine, const std::map<NodeName, Roster::Entry>& nodes,
+double level_of(std::uint64_t machine, std::span<Roster::Entry* const> edges,
                 double reserve_nodes) {
   double serving = 0;
-  double built = 0;
   double largest = 0;
-  double largest_zone = 0;
-  std::map<std::string_view, double> zones;
-  for (const auto& [name, node] : nodes) {
-    if (node.info.role != NodeRole::kEdge) continue;
-    const double room = node.room > 0 ? node.common_room : node.recorded_room;
-    const bool here = node.use.machine == machine;
-    built += room;
-    if (here || node.backs_reserve()) serving += room;
-    if (here || !node.takes_load()) continue;
-    largest = std::max(largest, room);
-    if (!node.info.zone.empty())
-      largest_zone = std::max(largest_zone, zones[node.info.zone] += room);
+  for (const Roster::Entry* edge : edges) {
+    const double room = edge->room > 0 ? edge->common_room : edge->recorded_room;
+    const bool here = edge->use.machine == machine;
+    if (here || edge->backs_reserve()) serving += room;
+    if (!here && edge->takes_load()) largest = std::max(largest, room);
   }
   if (largest == 0) return 1;
-  // One zone that has every edge cannot be covered.
-  const bool zoned = std::ranges::any_of(nodes, [&](const auto& named) {
-    const NodeInfo& node = named.second.info;
-    return node.role == NodeRole::kEdge && !zones.empty() && node.zone != zones.begin()->first;
-  });
-  const double left = std::min(serving - reserve_nodes * largest, built - zoned * largest_zone);
-  return std::clamp(left, std::min(largest, serving / 2), serving) / serving;
+  const double reserve = reserve_for(reserve_nodes * largest, serving, largest);
+  return std::min(serving - reserve, most_admitted(edges, machine)) / serving;
 }
 
 }  // namespace
@@ -73,8 +75,10 @@ double level_of(std::uint64_t machine, const std::map<NodeName, Roster::Entry>& 
 void MachineBudgets::review(Time now, std::map<NodeName, Roster::Entry>& nodes,
                             double reserve_nodes) {
   std::map<std::uint64_t, Tenants> machines;
+  std::vector<Roster::Entry*> all_edges;
   for (auto& [name, node] : nodes) {
     node.allowance.reset();
+    if (node.info.role == NodeRole::kEdge) all_edges.push_back(&node);
     if (node.use.machine == 0 || !is_heard(now, node)) continue;
     Tenants& tenants = machines[node.use.machine];
     ++tenants.nodes;
@@ -87,49 +91,58 @@ void MachineBudgets::review(Time now, std::map<NodeName, Roster::Entry>& nodes,
     tenants.idle += node.use.idle;
     tenants.list_price += node.resources.front().each;
     tenants.viewers += node.used;
+    tenants.held_up += std::min(node.held_up, node.used);
   }
   // A node that is alone goes by its own room.
   std::erase_if(machines, [](const auto& each) {
     return each.second.nodes < 2 || each.second.list_price == 0;
   });
   std::erase_if(machines_, [&](const auto& known) { return !machines.contains(known.first); });
-  for (const auto& [id, tenants] : machines) {
+  for (auto& [id, tenants] : machines) {
     Machine& machine = machines_[id];
     double starts = 0;
     for (Roster::Entry* edge : tenants.edges)
       starts += static_cast<double>(std::exchange(edge->uncounted_newcomers, 0));
     machine.newcomers += starts;
 
-    const auto edges = static_cast<double>(tenants.edges.size());
-    // Beside a rival nothing is left idle, though there is more to be had.
-    const double could_have =
-        std::clamp(tenants.ran + tenants.idle / edges, kFairShare * tenants.cores, tenants.cores);
-    const double list_price = tenants.list_price / edges;
+    // Beside a rival nothing is left idle, though there is more to be had. Viewers who are late in
+    // every round show that there is not, as when a host takes the time.
+    const double late = tenants.held_up / std::max(tenants.viewers, 1.0);
+    double always_late = late;
+    for (const Estimate& earlier : machine.estimates)
+      always_late = std::min(always_late, earlier.late);
+    tenants.sure = kFairShare * tenants.cores * (1 - always_late);
+
+    const double list_price = tenants.list_price / static_cast<double>(tenants.edges.size());
     const double firm = std::max(tenants.ran - tenants.steering - tenants.greeting, 0.0);
     const double lasting = std::max(firm - starts / to_seconds(kDirectorRound) * kMostForARequest,
                                     std::min(firm, tenants.viewers * list_price));
-    const bool telling = lasting > kLightShare * could_have;
+    const bool telling = lasting > kLightShare * tenants.room_up_to(1);
     const double price =
         std::clamp(lasting / std::max(tenants.viewers, 1.0), list_price / kMostPrices,
                    list_price * (telling ? kMostPrices : kMostLightPrices));
-    const double room = kUsableProcessor * could_have;
-    double free = level_of(id, nodes, reserve_nodes) * room - lasting;
-    if (telling) free = std::min(free, kUsableWithStarts * could_have - firm - tenants.greeting);
-    machine.estimates.push_back({machine.newcomers + free / price, telling, tenants.ran > room});
+    const double room = tenants.room_up_to(kUsableProcessor);
+    double free = level_of(id, all_edges, reserve_nodes) * room - lasting;
+    if (telling)
+      free = std::min(free, tenants.room_up_to(kUsableWithStarts) - firm - tenants.greeting);
+    machine.estimates.push_back(
+        {machine.newcomers, free, price, late, telling, tenants.ran > room});
     if (machine.estimates.size() > kRounds) machine.estimates.pop_front();
     if (machine.estimates.size() >= kLeastRounds) share_out(machine, tenants.edges);
   }
 }
 
 void MachineBudgets::share_out(const Machine& machine, const std::vector<Roster::Entry*>& edges) {
-  // An earlier light load must not keep the door open for a herd.
+  // A round's free cores go at the lowest price that a heavy load has shown since. A light load's
+  // is a guess, and a high one has the cost of waking threads or of a peak in it.
   std::vector<double> rooms;
-  for (const Estimate& estimate : machine.estimates) {
-    if (estimate.telling || &estimate == &machine.estimates.back())
-      rooms.push_back(estimate.newcomers);
+  std::optional<double> shown;
+  for (const Estimate& estimate : machine.estimates | std::views::reverse) {
+    if (estimate.telling) shown = std::min(shown.value_or(estimate.price), estimate.price);
+    rooms.push_back(estimate.newcomers + estimate.free / shown.value_or(estimate.price));
   }
   std::ranges::sort(rooms, std::greater{});
-  double free = rooms[std::min(kPassingRounds, rooms.size() - 1)] - machine.newcomers;
+  double free = rooms[kPassingRounds] - machine.newcomers;
   const bool tight = std::all_of(machine.estimates.end() - kPassingRounds, machine.estimates.end(),
                                  [](const Estimate& estimate) { return estimate.tight; });
   const auto takers = std::ranges::count_if(edges, &Roster::Entry::takes_load);

@@ -18,7 +18,10 @@ class MachineBudgets {
  private:
   // What one round's reports say.
   struct Estimate {
-    double newcomers = 0;  // How many the machine has room for, with all that it has taken.
+    double newcomers = 0;  // That the machine had taken by then.
+    double free = 0;       // In cores, like the price.
+    double price = 0;      // Of a viewer.
+    double late = 0;       // The share of its viewers who were held up.
     bool telling = false;  // Its load was heavy enough to show what a viewer costs.
     bool tight = false;
   };

@@ -216,6 +216,7 @@ void Roster::hear(Time now, const NodeName& name, bool leaving) {
 void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   Entry& entry = entries_.at(name);
   entry.used = load.used;
+  entry.held_up = load.held_up;
   entry.room = load.room;
   entry.booked = load.booked_share();
   entry.tightest = load.tightest;

@@ -68,7 +68,8 @@ class Roster {
     // For an edge: share::kMost in viewers, or 0 if unknown, and those whom it should hand over.
     std::uint32_t crowded_from = 0;
     std::uint32_t surplus = 0;
-    // These three are as NodeLoad has them. The rest are MachineBudgets'.
+    // These four are as NodeLoad has them. The rest are MachineBudgets'.
+    std::uint32_t held_up = 0;
     MachineUse use;
     double steering = 0;
     std::uint64_t newcomers = 0;

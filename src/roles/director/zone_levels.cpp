@@ -6,8 +6,6 @@
 namespace convoy {
 namespace {
 
-using Nodes = std::vector<Roster::Entry*>;
-
 // A node that has just failed still counts, so that no level rises before its victims have come.
 bool counts(Time now, const Roster::Entry& node) {
   return node.room > 0 && now - node.last_heard < promise::kRecovery;
@@ -19,29 +17,37 @@ Holding holding_of(Time now, const Roster::Entry& node) {
           node.info.draining || node.passed_over ? 0 : node.common_room};
 }
 
-double most_admitted(const Nodes& nodes) {
+}  // namespace
+
+double most_admitted(std::span<Roster::Entry* const> nodes, std::optional<std::uint64_t> machine) {
   double usual_room = 0;  // Stands in for that of a node which no director has heard.
   double known = 0;
   for (const Roster::Entry* node : nodes) {
     if (node->room > 0) usual_room += (node->common_room - usual_room) / ++known;
   }
-  std::map<std::string_view, double> zones;
+  struct Zone {
+    double room = 0;
+    double lost = 0;  // With the zone.
+  };
+  std::map<std::string_view, Zone> zones;
   double built = 0;
-  double largest = 0;
   for (const Roster::Entry* node : nodes) {
     const double recalled = node->recorded_room > 0 ? node->recorded_room : usual_room;
     const double room = node->room > 0 ? node->common_room : recalled;
     built += room;
-    if (!node->info.zone.empty()) largest = std::max(largest, zones[node->info.zone] += room);
+    if (node->info.zone.empty()) continue;
+    Zone& zone = zones[node->info.zone];
+    zone.room += room;
+    if (node->use.machine != machine) zone.lost += room;
   }
-  // Nothing is gained by keeping more than the other zones could ever offer to victims.
-  return std::max(built - largest, largest);
+  double reserve = 0;
+  for (const auto& [name, zone] : zones)
+    reserve = std::max(reserve, reserve_for(zone.lost, built, zone.room));
+  return built - reserve;
 }
 
-}  // namespace
-
 bool review_zone_levels(Time now, std::map<NodeName, Roster::Entry>& entries, NodeRole role) {
-  Nodes nodes;
+  std::vector<Roster::Entry*> nodes;
   std::vector<Holding> pool;
   Holding all;
   bool failing = false;

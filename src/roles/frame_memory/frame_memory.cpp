@@ -40,6 +40,13 @@ std::uint64_t present_in(const Video& video, Frame block) {
   return found == video.blocks.end() ? 0 : found->second->present;
 }
 
+// Of the frames from `first` to `end` that lie in the block of `first`.
+template <typename Video>
+std::uint64_t lacking_in(const Video& video, Frame first, Frame end) {
+  const Frame block = block_of(first);
+  return bits_of(first, std::min(end, block + kBlock)) & ~present_in(video, block);
+}
+
 }  // namespace
 
 bool FrameMemory::Cursor::claim(Frame next, double position) {
@@ -84,8 +91,7 @@ void FrameMemory::Cursor::offer(Time now, Frame first, std::span<const Slice> pa
   const Frame end = first + payloads.size();
   for (Frame from = first; from < end; from = block_of(from) + kBlock) {
     const Frame base = block_of(from);
-    const std::uint64_t lacking =
-        bits_of(from, std::min(end, base + kBlock)) & ~present_in(*video_, base);
+    const std::uint64_t lacking = lacking_in(*video_, from, end);
     const auto for_each_lacking = [&](const auto& visit) {
       for (std::uint64_t bits = lacking; bits != 0; bits &= bits - 1) {
         const Frame place = std::countr_zero(bits);
@@ -116,8 +122,7 @@ void FrameMemory::Cursor::offer(Time now, Frame first, std::span<const Slice> pa
 void FrameMemory::Cursor::offer(Time now, Frame first, Frame end, std::size_t frame_bytes) {
   for (Frame from = first; from < end; from = block_of(from) + kBlock) {
     const Frame base = block_of(from);
-    const std::uint64_t lacking =
-        bits_of(from, std::min(end, base + kBlock)) & ~present_in(*video_, base);
+    const std::uint64_t lacking = lacking_in(*video_, from, end);
     const std::uint64_t charge =
         std::popcount(lacking) * charge_for(video_->synthetic, frame_bytes);
     Block* block = lacking != 0 ? memory_->enlarge(now, *video_, base, charge, 0) : nullptr;

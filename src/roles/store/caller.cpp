@@ -206,7 +206,9 @@ void Caller::on_open(Time now, LinkId link) {
   const Address address = addresses_.at(link);
   Line& line = lines_.at(address);
   if (link == line.link) return recall_scouts(line);
-  if (line.scouts.at(link).relay.empty()) take_over(now, address, link);
+  Scout& scout = line.scouts.at(link);
+  scout.opened = true;
+  if (scout.relay.empty()) take_over(now, address, link);
 }
 
 void Caller::take_over(Time now, const Address& address, LinkId scout) {
@@ -282,7 +284,12 @@ void Caller::on_message(Time now, LinkId link, Encoding /*encoding*/, std::strin
 
 void Caller::on_close(Time now, LinkId link) {
   Line& line = lines_.at(addresses_.extract(link).mapped());
-  if (line.scouts.erase(link) > 0) return;
+  if (const auto scout = line.scouts.extract(link)) {
+    // The pause spares the relays, and one that refuses the dial has done no work.
+    if (!scout.mapped().relay.empty() && !scout.mapped().opened)
+      line.next_detour = std::min(line.next_detour, now + kScoutPause);
+    return;
+  }
   // The direct way is known to be shut, so another relay is asked at once.
   if (line.relayed()) line.silent_at = line.next_detour = Time{};
   line.relay.clear();

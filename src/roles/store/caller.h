@@ -101,6 +101,7 @@ class Caller final : public LinkHandler, public Actor {
   struct Scout {
     Address relay;  // Or empty.
     Time sent;
+    bool opened = false;
   };
   struct Line : Sighting {
     std::map<std::uint64_t, Done> waiting;

@@ -8,8 +8,21 @@
 
 namespace convoy::store {
 namespace {
+
 constexpr Duration kPatience = 1s;
+
+void require_no_other_release(const Caller& caller, const std::vector<Address>& addresses) {
+  for (const Address& address : addresses) {
+    const std::uint32_t version = caller.seen(address).version;
+    if (version == kStoreVersion) continue;
+    throw std::runtime_error(
+        fmt::format("{} runs {}, and no replica answers this release. Use that release's program, "
+                    "or upgrade the replicas first",
+                    address, name_of_version(version)));
+  }
 }
+
+}  // namespace
 
 Session::Session(Network& network, std::vector<Address> seeds, Time start)
     : now(start),
@@ -48,6 +61,7 @@ Task<Caller::Replies> Session::survey(std::vector<Address> others) {
     const std::uint64_t asked_under = layout_.number;
     auto replies = co_await caller_.ask_all(now, std::vector(addresses.begin(), addresses.end()),
                                             pb::Request());
+    if (replies.empty() && !layout_.known()) require_no_other_release(caller_, seeds_);
     if (const Layout* chosen = choice_.choose(now, seeds_)) adopt(*chosen);
     if (layout_.number == asked_under) co_return replies;
   }

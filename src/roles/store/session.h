@@ -35,7 +35,7 @@ class Session final : public PositionStore, public Actor {
   StoreClient& client() { return client_; }
 
   // Asks the seeds, the members and `others` for their status, and again if that brings a newer
-  // layout.
+  // layout. It throws if it finds only a store of another release.
   Task<Caller::Replies> survey(std::vector<Address> others = {});
   // Begins at the next poll, and ends once a node has told it the layout.
   Task<> find_layout();

@@ -1,7 +1,5 @@
 #include "tools/check/usage_meter.h"
 
-#include <utility>
-
 namespace convoy::check {
 
 void UsageMeter::on_feed_started(Duration time, SpeedPercent speed, bool recovery) {
@@ -12,15 +10,20 @@ void UsageMeter::on_feed_started(Duration time, SpeedPercent speed, bool recover
   if (group != nullptr && !recovery) group->starts.add(time, 1);
 }
 
+void UsageMeter::on_batch(Duration time) {
+  witness_.findings.usage.messages.add(time, 1);
+  sent_ahead_ = {};
+}
+
 void UsageMeter::on_received(Duration time, StreamId stream, std::size_t bytes) {
-  const bool same_message = std::exchange(last_received_, time) == time && stream == stream_;
   if (stream != stream_) {
     flush();
     stream_ = stream;
     sighting_.from = time;
   }
   // A stream lasts until its last frame is due, however early that was sent.
-  sighting_.to = same_message ? sighting_.to + frame_time_ : time;
+  sighting_.to = time + sent_ahead_;
+  sent_ahead_ += frame_time_;
   witness_.findings.usage.payload_bytes.add(time, static_cast<std::int64_t>(bytes));
   if (!witness_.rules.own_edges.empty()) witness_.findings.listed_frames.count(time, in_own_zone_);
 }

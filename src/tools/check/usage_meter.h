@@ -13,6 +13,7 @@ class UsageMeter {
   void on_served_by(std::string_view edge) {
     in_own_zone_ = witness_.rules.own_edges.contains(edge);
   }
+  void on_batch(Duration time);
   void on_received(Duration time, StreamId stream, std::size_t bytes);
   void on_screen_started(SpeedPercent speed);
   void on_shown(Duration time);
@@ -27,7 +28,7 @@ class UsageMeter {
   bool in_own_zone_ = false;
   Sighting sighting_;
   Duration frame_time_{};
-  Duration last_received_{};
+  Duration sent_ahead_{};  // The next frame of this message.
   Usage::Group* screen_group_ = nullptr;
   std::optional<Duration> last_shown_;
 };

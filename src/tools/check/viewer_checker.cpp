@@ -153,7 +153,7 @@ void ViewerChecker::on_rewound(Time now, Frame frame) {
   screen_order_.expect(std::min(frame, screen_order_.next().value_or(frame)));
 }
 
-void ViewerChecker::on_batch(Time now) { witness_.findings.usage.messages.add(now - start_, 1); }
+void ViewerChecker::on_batch(Time now) { meter_.on_batch(now - start_); }
 
 void ViewerChecker::on_received(Time now, StreamId stream, Frame frame, std::string_view payload) {
   const Duration time = now - start_;

@@ -57,10 +57,6 @@ std::optional<Duration> Arrivals::on_frames(Time now, const wire::Frames& frames
   const Duration transit = note_transit(now, *frames.stamp);
   if (!frames.apart) arrival.transit = transit;
   arrival.delay = transit - std::min(quickest_, quickest_before_);
-  // A gap that the brake made itself is as long as it may be, and the path adds to it.
-  arrival.past_mending =
-      !frames.apart &&
-      arrival.delay + std::ssize(frames.payloads) * frames.period > promise::kLongestBurst;
   return arrival.delay;
 }
 
@@ -92,7 +88,7 @@ std::vector<wire::Late> Arrivals::take_reports(Time now) {
       if (*each->transit - quickest <= promise::kLateFrame) continue;
       if (each >= fresh) worst = std::max(worst, *each->transit - quickest);
     }
-    if (each->past_mending || each->first < 0) continue;
+    if (each->first < 0) continue;
     const wire::Stamp stamp = wire::stamp_of(std::max(each->at - quickest, Time{})) + 1;
     if (each->at - timing::kBurst <= burst_began) {
       reports.back().stamps.back() = stamp;

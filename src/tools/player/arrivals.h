@@ -32,7 +32,6 @@ class Arrivals {
     std::int64_t first;               // After a step back it may be negative.
     std::optional<Duration> transit;  // Absent if it is to be reported however quick it was.
     Duration delay{};                 // Beyond the quickest that was known then.
-    bool past_mending = false;
   };
 
   Duration note_transit(Time now, wire::Stamp stamp);

@@ -145,7 +145,7 @@ Edges::Stream& Edges::split(Time now, Stream& stream, std::size_t viewers) {
 
 void Edges::move(Time now, Stream& stream, Group& to) {
   leave_plan(now, stream);
-  const Course steady = to.budget.course({}, Heading::kCruise);
+  const Course steady = to.budget.steady({});
   obey(now, Steer{stream.id, now, stream.position_at(now), steady.drift, steady.batch});
   waste_server_lead(now, stream);
   stream.opened = now;

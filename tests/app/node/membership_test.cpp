@@ -24,5 +24,23 @@ TEST(Membership, WithNoDirectorAndNoKeptMapAnEdgeUsesTheServersOfItsConfig) {
   EXPECT_EQ(edge.stream_servers().front().address, "stream:7410");
 }
 
+// It refuses everybody until it has a map.
+TEST(Membership, AStartingEdgeGivesAPageOtherEdgesToAsk) {
+  Config config;
+  config.cluster.directors = {"director:7430"};
+  config.nodes = {{"a-stream", {.role = "stream", .listen = "stream:7410"}}};
+  for (const std::string name : {"a", "b", "c", "d", "e", "f"})
+    config.nodes[name] = {.role = "edge", .listen = name + ":7400"};
+  testing::World world(1);
+  testing::Host& host = world.host("b");
+  MemberConfig member = membership_of(config, "b", NodeRole::kEdge, config.nodes.at("b"));
+  member.memory.map.nodes.at("c").draining = true;
+  const Member edge(host, member);
+  const wire::Route route = edge.route(host.now(), {}, 1000);
+  ASSERT_EQ(route.bands.size(), 1U);
+  EXPECT_EQ(route.bands.front().edges,
+            (std::vector<Address>{"b:7400", "a:7400", "d:7400", "e:7400"}));
+}
+
 }  // namespace
 }  // namespace convoy::node

@@ -212,6 +212,22 @@ TEST_F(Rows, ASaveMovesOnlyItsOwnRowAndNeverBack) {
   EXPECT_THAT(places(), ElementsAre(10, 100));
 }
 
+// A page that starts again keeps its viewing's id, and counts its play afresh.
+TEST_F(Rows, ALateSaveOfALongerSittingMakesAGlanceARealPlaceButRevivesNone) {
+  PlaceUpdate longer = update(1, 800);
+  longer.runs = PlayedRuns{{0, 800}};
+  press(1, 50, 50);
+  const PositionRecord overtaken = record;
+  apply(longer);
+  glance_often();
+  EXPECT_THAT(places(false), ElementsAre(50));
+
+  record = overtaken;
+  press(2, 75, 25, 50);
+  apply(longer);
+  EXPECT_THAT(places(), ElementsAre(75));
+}
+
 TEST_F(Rows, AGlancePushesOutOnlyGlancesAndMayBeAFifth) {
   for (const Frame viewing : {1, 2, 3, 4}) press(viewing, 100 * viewing);
   for (Frame viewing = 5; viewing < 50; ++viewing) {
@@ -332,6 +348,25 @@ TEST_F(Rows, AReplicaThatTakesSavesInAnyOrderBringsNoReplacedPlaceBack) {
       }
     } while (std::ranges::next_permutation(order).found);
   }
+}
+
+// The rank is an hour ahead, as was the clock of an earlier save or erasure.
+TEST_F(Rows, APauseThatIsRepeatedAtAFastClockBringsNoReplacedPlaceBack) {
+  const auto places_with_an_edge_ahead_by = [&](Duration error) {
+    const WallTime rank = clock + 1h / 1us;
+    record = {.rows = {{.viewing = 1, .frame = 100, .time = rank, .rank = rank, .played = 750}}};
+    record.rows[0].renew(clock);
+    PlaceUpdate retry = update(1, 100);
+    retry.paused = true;
+    retry.played_after = rank;
+    retry.place.time += error / 1us;
+    const PositionRecord lagging = accepted(record, retry).value_or(record);
+    press(2, 125, kGlanceFrames, 100);
+    record = convoy::merged(record, lagging);
+    return places();
+  };
+  EXPECT_THAT(places_with_an_edge_ahead_by(0s), ElementsAre(125));
+  EXPECT_THAT(places_with_an_edge_ahead_by(1h), ElementsAre(125));
 }
 
 TEST_F(Rows, AReplicaThatTakesASaveLateBringsNoDroppedRowBack) {

@@ -67,15 +67,17 @@ class Machines {
     stopped.viewers = 0;
   }
   // Of the first machine.
-  double busy() const { return (cores_for_viewers(1) * (1 + steering) + passing + rival) / kCores; }
+  double busy() const { return cores_in_use(1) / kCores; }
 
   Roster roster;
   std::map<NodeName, Edge> edges;
   double price = 2 * kListPrice;
   double steering = 0;    // On top, as a share of that.
+  double players = 0;     // Likewise, in another program.
   double passing = 0;     // Cores of the replica's.
   double rival = 0;       // Cores of another program's.
   double handshakes = 0;  // Cores, for those who are then refused.
+  bool late = false;      // Every viewer is held up.
   double refused = 0;
   double busiest = 0;
 
@@ -88,6 +90,9 @@ class Machines {
     double viewers = 0;
     for (const auto& [name, edge] : edges) viewers += edge.machine == machine ? edge.viewers : 0;
     return viewers * price;
+  }
+  double cores_in_use(std::uint64_t machine) const {
+    return cores_for_viewers(machine) * (1 + steering + players) + passing + rival;
   }
   void admit(double arrivals) {
     const auto each = static_cast<std::uint64_t>(arrivals / running());
@@ -107,16 +112,17 @@ class Machines {
       const double load = cores_for_viewers(edge.machine);
       NodeLoad report{.used = static_cast<std::uint32_t>(edge.viewers), .room = 1'000'000};
       report.resources.front() = {100, kListPrice};
+      // Handshakes have a low priority, so their time counts as idle.
       report.use = {edge.machine, kCores, edge.viewers * price * (0.5 + steering),
-                    std::max(kCores - load * (1 + steering) - passing - rival - handshakes, 0.0)};
+                    std::max(kCores - cores_in_use(edge.machine), 0.0)};
       report.use.greeting = edge.starts * kHandshake + handshakes / running();
       report.use.ran += report.use.greeting + edge.starts * kStart;
       for (const auto& [other, neighbour] : edges) {
         if (neighbour.runs && neighbour.machine == edge.machine)
-          report.use.idle =
-              std::max(report.use.idle - neighbour.starts * (kHandshake + kStart), 0.0);
+          report.use.idle = std::max(report.use.idle - neighbour.starts * kStart, 0.0);
       }
       report.steering = steering / (0.5 + steering);
+      report.held_up = late ? report.used : 0;
       report.newcomers = edge.newcomers;
       roster.hear(now_, name, false);
       roster.note_load(now_, name, report);
@@ -145,10 +151,87 @@ TEST(MachineBudgets, KeepAMachineThatIsOfferedTwiceItsCoresFourFifthsFull) {
   }
 }
 
+// The door closes at 80%, some seconds late, as the players' growth might be a passing peak.
+TEST(MachineBudgets, KeepTheirMarginOfTheWholeMachineBesidePlayers) {
+  Machines one(1, 8);
+  one.players = 0.65;
+  one.run(240, 830);
+  EXPECT_GT(one.busiest, 0.8);
+  EXPECT_LT(one.busiest, 0.85);
+}
+
+TEST(MachineBudgets, DoNotTakeHandshakesForIdleTime) {
+  Machines one(1, 8);
+  one.players = 0.65;
+  one.handshakes = 6;
+  one.run(240, 830);
+  EXPECT_NEAR(one.busiest + one.handshakes / kCores, 0.85, 0.03);
+}
+
+// Waking the threads takes over a quarter of the machine, however few the viewers are.
+TEST(MachineBudgets, RefuseNoRushThatFitsForWhatItsFirstViewersSeemToCost) {
+  Machines one(1, 8);
+  one.passing = 9;
+  one.run(8, 4000);
+  EXPECT_EQ(one.refused, 0);
+}
+
+TEST(MachineBudgets, RefuseNobodyWhileAHostTakesAllThatWasIdle) {
+  Machines one(1, 8);
+  one.players = 0.65;
+  one.run(100, 640);
+  ASSERT_NEAR(one.busy(), 0.66, 0.01);
+  one.rival = kCores / 2;
+  one.late = true;
+  one.run(10, 100);
+  one.rival = 0;
+  one.run(20, 100);
+  EXPECT_EQ(one.refused, 0);
+}
+
+TEST(MachineBudgets, CountOnNoHalfOfTheCoresWhileViewersStayLate) {
+  Machines one(1, 8);
+  one.run(40, 800);
+  one.rival = kCores;
+  one.late = true;
+  one.run(16, 80);
+  EXPECT_EQ(one.refused, 0);
+  one.run(14, 0);
+  one.run(10, 80);
+  EXPECT_EQ(one.refused, 10 * 80);
+  one.late = false;
+  one.run(4, 0);
+  one.run(10, 80);
+  EXPECT_EQ(one.refused, 10 * 80);
+}
+
 TEST(MachineBudgets, RefuseNoHerdThatFitsThoughItsStartsFillTheCores) {
   Machines one(1, 8);
   one.price = kListPrice;
   one.run(2, 27000);
+  EXPECT_EQ(one.refused, 0);
+}
+
+// As when all the nodes start. With no viewer to bear it, that second gives the highest price.
+TEST(MachineBudgets, ForgetOneCostlySecondOfALightMachine) {
+  Machines one(1, 4);
+  one.passing = 24;
+  one.run(1, 0);
+  one.passing = 0;
+  one.run(4, 0);
+  one.run(7, 2000);
+  EXPECT_EQ(one.refused, 0);
+  one.passing = 6;  // Heavy enough to show the true price.
+  one.run(8, 2000);
+  EXPECT_EQ(one.refused, 0);
+}
+
+TEST(MachineBudgets, RefuseNoHerdWhoseHandshakesFillALightMachineForSomeSeconds) {
+  Machines one(1, 8);
+  one.players = 0.65;
+  one.run(40, 750);
+  one.handshakes = 12;
+  one.run(6, 3000);
   EXPECT_EQ(one.refused, 0);
 }
 

@@ -209,5 +209,21 @@ TEST_F(Sickness, AReplicaThatStuttersIsNamed) {
   EXPECT_THAT(troubles(), ElementsAre("Sick (stalls), and still in use: r1."));
 }
 
+// The first stall begins this many milliseconds on, so at any point between two beats.
+class ShortStalls : public Sickness, public ::testing::WithParamInterface<int> {};
+
+TEST_P(ShortStalls, NameAReplicaWithinTenSeconds) {
+  plane.world.run_for(GetParam() * 1ms);
+  for (int time = 0; time < 3; ++time) {
+    plane.world.host("r1").freeze();
+    plane.world.run_for(300ms);
+    plane.world.host("r1").wake();
+    plane.world.run_for(3033ms);
+  }
+  EXPECT_THAT(troubles(), ElementsAre("Sick (stalls), and still in use: r1."));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sickness, ShortStalls, ::testing::Range(0, 500, 100));
+
 }  // namespace
 }  // namespace convoy::testing

@@ -44,6 +44,15 @@ TEST_F(Beats, ComeEvery400MsToAPlayerThatHasNotAskedForFew) {
   EXPECT_LE(longest_silence(client, Time{}, kNever), 400ms);
 }
 
+// Players of earlier releases take a longer silence for a failure sooner.
+TEST_F(Beats, FillTheGapsBetweenLongMessagesForAPlayerThatHasNotAskedForFew) {
+  start();
+  const Client& client = connect({.request = 1, .lecture = 7, .frame = 0, .reports = true});
+  world.run_for(30s);
+  EXPECT_GT(client.longest_gap(), 400ms);
+  EXPECT_LE(longest_silence(client, Time{}, kNever), 400ms);
+}
+
 TEST_F(Beats, BeginSoonAfterTheLastFramesOfAStreamThatHasLostItsServerHavePlayed) {
   start();
   Client& client =

@@ -74,6 +74,24 @@ TEST(Cadence, ACruiserAndAChaserSendLongMessagesAtEverySpeed) {
   }
 }
 
+TEST(Cadence, NoCourseForAnyAudienceOverfillsAWindowWithWholeMessages) {
+  for (const SpeedPercent speed : kSpeeds) {
+    for (const Needs& needs : {Needs{}, Needs{.unbraked = true}, Needs{.lagging = true},
+                               Needs{.rough = true}, Needs{.shortcut = 100ms}}) {
+      for (const Heading heading : {Heading::kSlow, Heading::kCruise, Heading::kFast}) {
+        for (Duration lead = 0ms; lead <= kLongestLead; lead += 20ms) {
+          Stream stream(speed);
+          const Margins margins = stream.budget.margins(needs);
+          stream.cadence.set_margins(margins);
+          stream.run(stream.budget.course(needs, heading, lead), 35s);
+          ASSERT_GE(stream.shortest_window(), margins.spacing - 1ms)
+              << speed << "% with a lead of " << lead / 1ms << " ms";
+        }
+      }
+    }
+  }
+}
+
 TEST(Cadence, MessagesThatGrowKeepBothMargins) {
   Random random(1);
   for (const SpeedPercent speed : kSpeeds) {

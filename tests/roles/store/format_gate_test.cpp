@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "roles/store/operated_store.h"
 #include "roles/store/status_report.h"
 #include "roles/store/store.pb.h"
@@ -82,19 +84,34 @@ TEST_F(FormatGate, AReplicaThatIsDownStopsItUnlessItIsLeftOutAndThenFollowsUnaid
   expect_whole();
 }
 
+// Takes a node's place.
+struct EarlierRelease final : LinkHandler {
+  explicit EarlierRelease(testing::SimulatedStoreNode& node) : host(node.host()) {
+    node.stop();
+    host.listen_for_nodes(*this);
+  }
+  void on_message(Time, LinkId link, Encoding encoding, std::string_view) override {
+    pb::Reply reply;
+    reply.set_version(1);
+    host.send(link, encoding, make_bytes(reply.SerializeAsString()));
+  }
+  void on_close(Time, LinkId) override {}
+  testing::Host& host;
+};
+
+TEST_F(FormatGate, ACommandSaysAtOnceThatTheStoreRunsAnEarlierRelease) {
+  std::deque<EarlierRelease> earlier;
+  for (auto& [name, node] : store.nodes) earlier.emplace_back(node);
+  const Time began = store.world.now();
+  const std::string message = store.try_to_erase("ada").message;
+  EXPECT_THAT(message, HasSubstr("a0 runs Convoy 0.5.0 or 0.6.0"));
+  EXPECT_THAT(message, ::testing::Not(HasSubstr("positions found")));
+  EXPECT_LT(store.world.now() - began, 2s);
+  for (EarlierRelease& each : earlier) each.host.kill();
+}
+
 TEST_F(FormatGate, AReplicaOfAnEarlierReleaseStopsItAndIsNamed) {
-  struct Earlier final : LinkHandler {
-    explicit Earlier(Network& own) : network(own) {}
-    void on_message(Time, LinkId link, Encoding encoding, std::string_view) override {
-      pb::Reply reply;
-      reply.set_version(1);
-      network.send(link, encoding, make_bytes(reply.SerializeAsString()));
-    }
-    void on_close(Time, LinkId) override {}
-    Network& network;
-  } earlier(store.node("e0").host());
-  store.node("e0").stop();
-  store.node("e0").host().listen_for_nodes(earlier);
+  EarlierRelease earlier(store.node("e0"));
   for (const bool ignore_silent : {false, true}) {
     EXPECT_THAT(store.attempt<raise_format>(ignore_silent).message,
                 HasSubstr("e0 runs Convoy 0.5.0 or 0.6.0"));

@@ -74,6 +74,18 @@ TEST(Relays, OneThatWorksIsFoundBesideOneThatDoesNotAndADeadReplica) {
   }
 }
 
+TEST(Relays, ThoseThatRefuseTheDialDoNotHoldUpTheSearch) {
+  for (int alive = 0; alive < 4; ++alive) {
+    Relayed cluster(4);
+    for (int other = 0; other < 4; ++other) {
+      if (other != alive) cluster.servers[other].host.kill();
+    }
+    cluster.cut_off("client");
+    cluster.world.run_for(1900ms);
+    EXPECT_LT(cluster.time_to_save(), 500ms) << alive;
+  }
+}
+
 TEST(Relays, SpreadOutAgainWhenOneIsBackSoThatNoneIsNeeded) {
   Relayed cluster(3);
   cluster.cut_off("client");

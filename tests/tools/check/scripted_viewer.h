@@ -48,7 +48,10 @@ class ScriptedViewer : public testing::Test {
 
   void deliver() {
     const std::string payload = payload_of(next);
-    if (receives) events.on_received(now, stream, next, payload);
+    if (receives) {
+      events.on_batch(now);
+      events.on_received(now, stream, next, payload);
+    }
     if (shows) events.on_shown(now, next, payload);
     ++next;
   }

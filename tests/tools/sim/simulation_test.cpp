@@ -185,7 +185,7 @@ TEST(KnownBug, AYoungAudienceInZonesPassesTheBoundOfBrief) {
   const double young = std::max(times_root(7, 240s), times_root(8, 240s));
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(young, 17), "young");
   EXPECT_LT(young, 18);
-  EXPECT_LT(times_root(8, 900s), 15.5);
+  EXPECT_LT(std::max(times_root(7, 900s), times_root(8, 900s)), 15.5);
 }
 
 // Each zone is an audience of its own, and keeps the bound as one.

@@ -2,7 +2,6 @@ import { type Frames, type Late, type Message, nominalPeriod } from "./protocol.
 import {
   BURST_MS,
   LATE_FRAME_MS,
-  LONGEST_BURST_MS,
   MOST_DOUBT_MS,
   QUICKEST_PATH_DOUBT_MS,
   RATE_WINDOW_MS,
@@ -23,7 +22,6 @@ interface Arrival {
   transit?: number;
   /** Beyond the quickest that was known then. */
   delay?: number;
-  pastMending: boolean;
 }
 
 /**
@@ -60,17 +58,11 @@ export class Arrivals {
   }
 
   /** By how much the path has delayed them, if that is known. `own` is false for another edge's. */
-  onFrames(
-    now: number,
-    { first, stamp, apart, payloads, period }: Frames,
-    own: boolean,
-  ): number | undefined {
+  onFrames(now: number, { first, stamp, apart }: Frames, own: boolean): number | undefined {
     if (stamp === undefined) return undefined;
     const transit = own ? this.noteTransit(now, stamp) : undefined;
     const delay = transit === undefined ? undefined : transit - Math.min(...this.quickest);
-    // A gap that the brake made itself is as long as it may be, and the path adds to it.
-    const pastMending = !apart && (delay ?? 0) + payloads.length * period > LONGEST_BURST_MS;
-    this.recent.push({ at: now, first, transit: apart ? undefined : transit, delay, pastMending });
+    this.recent.push({ at: now, first, transit: apart ? undefined : transit, delay });
     this.unjudged++;
     return delay;
   }
@@ -87,10 +79,10 @@ export class Arrivals {
     this.judgedBy = drained ? quickest : Math.max(this.judgedBy, quickest);
     const fresh = this.recent.length - this.unjudged;
     for (let index = drained ? 0 : fresh; index < this.recent.length; index++) {
-      const { at, first, transit, pastMending } = this.recent[index]!;
+      const { at, first, transit } = this.recent[index]!;
       if (transit !== undefined && transit - quickest <= LATE_FRAME_MS) continue;
       if (index >= fresh) worst = Math.max(worst, (transit ?? quickest) - quickest);
-      if (pastMending || first < 0) continue;
+      if (first < 0) continue;
       if (at - BURST_MS <= burstBegan) {
         reports.at(-1)!.stamps.pop();
       } else {

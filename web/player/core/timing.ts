@@ -8,7 +8,6 @@ export const SAVE_INTERVAL_MS = 5000;
 export const RATE_WINDOW_MS = 10_000;
 export const LATE_FRAME_MS = 20;
 export const QUICKEST_PATH_DOUBT_MS = 8;
-export const LONGEST_BURST_MS = 920;
 
 // Start
 export const HEDGE_MS = 150;

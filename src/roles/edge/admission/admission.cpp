@@ -111,7 +111,7 @@ double Admission::newcomer_level() const {
 bool Admission::reserve_in_use() const {
   return load_of(booked(), Demand::kNew).share() > newcomer_level() ||
          (ceiling_ > 0 && places_taken_ > ceiling_) ||
-         !table_.sources().links().has_room(1000, Demand::kNew);
+         !table_.sources().room().has_room(1000, Demand::kNew);
 }
 
 // The room sets borrowed bytes aside like another program's. A loan shrinks as newcomers come, and

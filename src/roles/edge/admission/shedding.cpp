@@ -177,7 +177,7 @@ void Shedding::free_slots_of_unreachable(Time now) {
     victims.insert(victims.end(), members.begin(), members.end());
     millislots += stream_link::millislots_for(stream.lecture(), stream.group().speed);
   }
-  if (millislots <= table_.sources().links().free_millislots()) return;
+  if (millislots <= table_.sources().room().free_millislots()) return;
   spdlog::warn("this edge cannot reach {} viewers: freeing their slots", victims.size());
   table_.sources().keep_for_victims(now, millislots);
   for (Viewer* viewer : victims) plays_.detach(now, *viewer, wire::DetachReason::kEdgeStalled, {});

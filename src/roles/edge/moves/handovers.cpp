@@ -112,7 +112,7 @@ void Handovers::settle_offers(Time now) {
 // reserve. A severed edge's viewers take theirs from servers that it does not see.
 std::size_t Handovers::most_new_offers() const {
   if (directory_.severed()) return SIZE_MAX;
-  const ServerLinks& servers = table_.sources().links();
+  const ServerRoom& servers = table_.sources().room();
   const std::size_t open = std::ranges::count_if(
       offers_, [&](const auto& offer) { return table_.streams().contains(offer.first); });
   const bool may_take_several = directory_.draining() || servers.has_room(1000, Demand::kNew);

@@ -2,11 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
 #include <utility>
 
 #include "base/core/promises.h"
-#include "protocol/routing/hashing.h"
 #include "protocol/routing/server_subset.h"
 
 namespace convoy {
@@ -20,58 +18,12 @@ constexpr Duration kDialDeadline = 2s;
 constexpr Duration kFirstBackOff = 100ms;
 constexpr Duration kLongestBackOff = 1s;
 constexpr Duration kForgetServerAfter = 24h;
-// A server is heavy with this many times the mean load, unless that is still light.
-constexpr double kHeavyOverMean = 1.25;
-constexpr double kLightLoad = 0.2;
-// Slots are scarce once newcomers may have under one in this many.
-// Sleeping links cannot hide that many.
-constexpr std::uint64_t kScarceOneIn = kNewsOneIn / 2;
-// A link that is awake costs as much as dozens of streams. So while loads are light, an edge
-// spreads its streams over a few servers, and then over one for each so many streams.
-constexpr std::size_t kFewServers = 4;
-constexpr std::size_t kStreamsForALink = 32;
-
-// Rendezvous hashing, from 0 to 1.
-double cached_rank(LectureId lecture, const std::string& server) {
-  return std::ldexp(mix(lecture, hash_name(server)) >> 32, -32);
-}
 
 Duration longest_healthy_silence(const ServerLinks::Server& server) {
   return std::max(kSuspectAfter, server.next_within + kTick);
 }
 
 }  // namespace
-
-void ServerLinks::Tally::add(const Server& server) {
-  if (!server.usable() || server.retiring()) return;
-  ++servers;
-  in_use += server.streams.empty() ? 0 : 1;
-  streams += server.streams.size();
-  used_millislots += server.used_millislots;
-  total_millislots += server.total_millislots;
-  millislots_for_newcomers += server.millislots_for_newcomers();
-}
-
-bool ServerLinks::Tally::scarce() const {
-  return millislots_for_newcomers * kScarceOneIn <= total_millislots;
-}
-
-double ServerLinks::Tally::heavy_load() const {
-  if (total_millislots == 0) return 0;
-  return std::max(kLightLoad, kHeavyOverMean * used_millislots / total_millislots);
-}
-
-bool ServerLinks::Tally::enough_in_use() const {
-  return in_use >= std::max(kFewServers, streams / kStreamsForALink);
-}
-
-ServerLinks::Tally ServerLinks::tally(bool in_other_zones) const {
-  Tally tally;
-  for (const auto& [address, server] : servers_) {
-    if (server.entry.in_other_zone == in_other_zones) tally.add(server);
-  }
-  return tally;
-}
 
 bool ServerLinks::suspect(Time now, const Server& server) const {
   const bool unheard = server.heard < (server.asleep ? doubted_ : network_.read_until(now) - kBeat);
@@ -89,127 +41,12 @@ bool ServerLinks::overdue(Time now, const Server& server) const {
          answerable - kSuspectAfter > server.owes_answer_since;
 }
 
-ServerLinks::Server* ServerLinks::pick(Time now, std::uint64_t millislots, Demand demand,
-                                       const std::vector<LinkId>& except,
-                                       std::optional<LectureId> cached) {
-  Server* best = nullptr;
-  std::tuple<bool, bool, bool, bool, bool, double> best_rank;
-  const Tally inside = tally(false);
-  const Tally outside = tally(true);
-  for (auto& [address, server] : servers_) {
-    if (!has_room(server, millislots, demand) ||
-        std::ranges::find(except, server.link) != except.end()) {
-      continue;
-    }
-    // A retiring server is the last resort: better it than a refusal.
-    const double load = static_cast<double>(server.used_millislots) / server.total_millislots;
-    const bool away = server.entry.in_other_zone;
-    const Tally& peers = away ? outside : inside;
-    const bool favoured =
-        cached ? load < peers.heavy_load()
-               : load < kLightLoad && (!server.streams.empty() || !peers.enough_in_use());
-    // A machine that has just stalled is the likeliest to stall again. A cold cache is worse.
-    const bool unsteady = !cached && now < server.stalled + promise::kRateWindow;
-    const std::tuple rank(suspect(now, server), server.retiring(), away, unsteady, !favoured,
-                          cached && favoured ? cached_rank(*cached, server.entry.name) : load);
-    if (best == nullptr || rank < best_rank) {
-      best = &server;
-      best_rank = rank;
-    }
-  }
-  return best;
-}
-
-bool ServerLinks::has_room(const Server& server, std::uint64_t millislots, Demand demand) const {
-  const std::uint64_t needed = server.used_millislots + millislots;
-  return server.usable() && needed <= server.total_millislots + server.margin_millislots &&
-         (demand == Demand::kOwed ||
-          fits_below_reserve(millislots, server.taken_millislots(), server.total_millislots,
-                             server.newcomer_level));
-}
-
-bool ServerLinks::has_room(std::uint64_t millislots, Demand demand) const {
-  return std::ranges::any_of(
-      servers_, [&](const auto& entry) { return has_room(entry.second, millislots, demand); });
-}
-
-std::uint64_t ServerLinks::free_millislots() const {
-  std::uint64_t free = 0;
-  for (const auto& [address, server] : servers_) {
-    if (!server.usable()) continue;
-    const std::uint64_t room = server.total_millislots + server.margin_millislots;
-    free += room - std::min(server.used_millislots, room);
-  }
-  return free;
-}
-
-std::uint64_t ServerLinks::millislots_for_newcomers() const {
-  std::uint64_t free = 0;
-  for (const auto& [address, server] : servers_) {
-    if (server.usable()) free += server.millislots_for_newcomers();
-  }
-  return free;
-}
-
 std::size_t ServerLinks::streams_from_other_zones() const {
   std::size_t streams = 0;
   for (const auto& [address, server] : servers_) {
     if (server.entry.in_other_zone) streams += server.streams.size();
   }
   return streams;
-}
-
-// Slots are kept where they will be asked for.
-std::uint64_t ServerLinks::share_of(std::uint64_t promised, const Server& server) const {
-  if (home_.servers == 0) return promised / answering();
-  return server.entry.in_other_zone || server.retiring() ? 0 : promised / home_.servers;
-}
-
-bool ServerLinks::orphans_fit() const {
-  std::uint64_t orphans = 0;
-  for (const auto& [address, carried] : orphaned_) orphans += carried.millislots;
-  return orphans <= free_millislots();
-}
-
-wire::Shortage ServerLinks::tightest() const {
-  std::map<wire::Shortage, int> servers{{wire::Shortage::kSlots, 0}};
-  for (const auto& [address, server] : servers_) servers[server.tightest] += server.answering;
-  return std::ranges::max_element(servers, {}, [](const auto& entry) { return entry.second; })
-      ->first;
-}
-
-// Only the servers that this edge uses can take its victims, so the reserve is kept among them.
-// That needs no director, and is never less than the cluster as a whole would keep.
-void ServerLinks::review_reserve(Time now) {
-  std::erase_if(orphaned_, [now](const auto& entry) { return entry.second.until <= now; });
-  const bool any_ready = std::ranges::any_of(
-      servers_, [](const auto& entry) { return entry.second.answering && !entry.second.unready; });
-  const bool any_stays = std::ranges::any_of(servers_, [](const auto& entry) {
-    return entry.second.answering && !entry.second.retiring();
-  });
-  std::vector<Holding> pool;
-  for (auto& [address, server] : servers_) {
-    if (!server.answering) continue;
-    server.passed_over = server.unready && any_ready;
-    const bool counts = server.usable() && !(any_stays && server.retiring());
-    pool.push_back(
-        {static_cast<double>(server.taken_millislots()), counts ? server.total_millislots : 0.0});
-  }
-  for (const auto& [address, orphans] : orphaned_) {
-    if (!orphans.in_zone_reserve) pool.push_back({.used = static_cast<double>(orphans.millislots)});
-  }
-  const std::vector<double> levels =
-      newcomer_levels(pool, directory_.reserve_nodes(), /*step=*/1000);
-  auto level = levels.begin();
-  for (auto& [address, server] : servers_) {
-    if (server.answering) server.newcomer_level = *level++;
-    if (server.zone_reserve_share > 0)
-      server.newcomer_level = std::min(server.newcomer_level, 1 - server.zone_reserve_share);
-  }
-  answering_ =
-      std::ranges::count_if(servers_, [](const auto& entry) { return entry.second.answering; });
-  home_ = tally(false);
-  scarce_ = home_.scarce() && tally(true).scarce();
 }
 
 Duration ServerLinks::round_trip() const {
@@ -224,15 +61,6 @@ bool ServerLinks::misses_a_server() const {
   return std::ranges::any_of(servers_, [](const auto& entry) {
     return entry.second.listed && !entry.second.answering && !entry.second.retiring();
   });
-}
-
-std::vector<LinkId> ServerLinks::booked_out(std::uint64_t millislots) const {
-  std::vector<LinkId> links;
-  for (const auto& [address, server] : servers_) {
-    if (!has_room(server, server.promised_millislots + millislots, Demand::kOwed))
-      links.push_back(server.link);
-  }
-  return links;
 }
 
 std::vector<LinkId> ServerLinks::guarded() const {
@@ -257,8 +85,7 @@ void ServerLinks::drop_all(Time now) {
     server.next_dial = now;
   }
   // The servers have not failed, so nobody else is short of their slots.
-  orphaned_.clear();
-  short_until_ = Time::min();
+  room_.forget_losses();
 }
 
 Time ServerLinks::poll(Time now) {
@@ -293,9 +120,8 @@ void ServerLinks::make_round(Time now) {
     const bool awaited = server.off_the_map && now < server.last_known + kForgetServerAfter;
     return !server.listed && !awaited && server.link == 0;
   });
-  review_reserve(now);
-  for (const auto& [address, orphans] : orphaned_)
-    sleeps_until_ = std::min(sleeps_until_, orphans.until);
+  room_.review(now);
+  sleeps_until_ = std::min(sleeps_until_, room_.next_review());
 }
 
 void ServerLinks::choose_lookout() {
@@ -311,7 +137,7 @@ void ServerLinks::choose_lookout() {
 bool ServerLinks::is_needed(const Server& server) const {
   // Only on a link that is awake does the server soon learn that these promises have ended.
   const bool promises = is_news(server.promised_by_this_edge, 0, server.total_millislots);
-  return !server.streams.empty() || promises || scarce_ || server.link == lookout_;
+  return !server.streams.empty() || promises || room_.scarce() || server.link == lookout_;
 }
 
 Time ServerLinks::next_chore(const Server& server) const {
@@ -383,10 +209,10 @@ void ServerLinks::tend(Time now, Server& server, std::uint64_t promised) {
     lose(now, server, "it fell silent");
   } else if (!server.wanted() && server.streams.empty() && answering() > 1) {
     server.answering = false;
-    review_reserve(now);
+    room_.review(now);
     lose(now, server, "it left this edge's subset");
   } else if (server.answering && now >= server.next_beat) {
-    const std::uint64_t share = share_of(promised, server);
+    const std::uint64_t share = room_.share_of(promised, server);
     // The server adds up the promises of several edges, and must keep none that has ended.
     const bool news = is_news(share, server.promised_by_this_edge,
                               share == 0 ? 0 : server.total_millislots / kEdgesPerServer);
@@ -398,7 +224,7 @@ void ServerLinks::send_orders(Time now, Server& server) {
   listener_.before_orders(now, server);
   server.orders.set_sent_micros(now.time_since_epoch().count());
   server.orders.set_congested(congested_);
-  server.promised_by_this_edge = share_of(listener_.millislots_to_keep(now), server);
+  server.promised_by_this_edge = room_.share_of(listener_.millislots_to_keep(now), server);
   server.orders.set_promised_millislots(server.promised_by_this_edge);
   server.orders.set_may_sleep(!is_needed(server));
   server.awaited = std::min(server.awaited, now);
@@ -451,11 +277,7 @@ void ServerLinks::on_video(Time now, LinkId link, const Slice& message) {
       std::min(delivery.tightest(), static_cast<std::uint32_t>(wire::Shortage::kLink)));
   if (is_back) {
     server.path = network_.path(link).value_or(PathState{});
-    // An edge that was deaf has lost every server, and none of their slots.
-    if (const auto found = orphaned_.find(server.entry.address); found != orphaned_.end())
-      found->second.millislots -= std::min(found->second.millislots, server.taken_millislots());
-    if (orphans_fit()) short_until_ = Time::min();
-    review_reserve(now);
+    room_.on_back(now, server);
   }
   listener_.on_delivery(now, server, delivery, reader_.runs());
 }
@@ -474,13 +296,7 @@ void ServerLinks::lose(Time now, Server& server, const char* why) {
   by_link_.erase(std::exchange(server.link, 0));
   if (std::exchange(server.answering, false)) {
     server.last_known = now;
-    const bool in_zone_reserve = std::ranges::any_of(servers_, [](const auto& entry) {
-      return entry.second.answering && entry.second.zone_reserve_share > 0;
-    });
-    orphaned_[server.entry.address] = {now + promise::kRecovery, server.taken_millislots(),
-                                       in_zone_reserve};
-    if (!orphans_fit()) short_until_ = now + promise::kRecovery;
-    review_reserve(now);
+    room_.on_lost(now, server);
   }
   server.awaited = server.owes_since = server.asked = server.owes_answer_since = kNever;
   server.asleep = false;

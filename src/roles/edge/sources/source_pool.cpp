@@ -42,7 +42,7 @@ void SourcePool::open(Time now, StreamId stream, const Request& request) {
     source.memory->claim(source.next, request.first);
   }
   opening_.insert(stream);
-  if (request.demand == Demand::kOwed && links_.short_for_victims(now)) {
+  if (request.demand == Demand::kOwed && room().short_for_victims(now)) {
     const auto viewers = static_cast<int>(std::max<std::size_t>(request.viewers, 1));
     source.yields_until =
         now + std::min(promise::kLoneVictimYields, (request.deadline - now) / 2) / viewers;
@@ -124,8 +124,8 @@ ServerLinks::Server* SourcePool::pick(Time now, const Source& source, Demand dem
   const auto cached = request.lecture.fetched ? std::optional(request.group.lecture) : std::nullopt;
   const std::uint64_t millislots = millislots_for(request.lecture, request.group.speed);
   // Unless capacity was lost, nobody who is playing may stall for their sake.
-  if (request.victims == Victims::kOverdue && !source.started() && !links_.short_for_victims(now))
-    std::ranges::copy(links_.booked_out(millislots), std::back_inserter(except));
+  if (request.victims == Victims::kOverdue && !source.started() && !room().short_for_victims(now))
+    std::ranges::copy(room().booked_out(millislots), std::back_inserter(except));
   ServerLinks::Server* server = links_.pick(now, millislots, demand, except, cached);
   // Another slow server would answer no sooner.
   const bool has_server = source.trial.server != nullptr || source.active.server != nullptr;
@@ -173,7 +173,7 @@ Open& SourcePool::ask(Time now, StreamId stream, Source& source, ServerLinks::Se
     open.set_newcomer_level(server->newcomer_level);
   } else if (!source.evicted_from.empty()) {
     open.set_newcomer_level(1);  // It may use the reserve, but not a server that is in trouble too.
-  } else if (!moving && request.viewers <= 1 && links_.short_for_victims(now) &&
+  } else if (!moving && request.viewers <= 1 && room().short_for_victims(now) &&
              now < request.deadline - kLastChance) {
     open.set_newcomer_level(kLoneVictimLevel);
   }
@@ -190,7 +190,7 @@ Time SourcePool::poll(Time now) {
     }
   }
   feed_due(now);
-  if (links_.room_at_home()) next_homecoming_ = now + kCalmBeforeHomecoming;
+  if (room().ample_at_home()) next_homecoming_ = now + kCalmBeforeHomecoming;
   const Time next = links_.poll(now);
   return std::min({next, next_opening_round_, feedings_.next()});
 }
@@ -227,7 +227,7 @@ Denial SourcePool::lack_of_room() const {
   if (links_.answering() == 0) return {.cause = wire::Cause::kNoStreamServer};
   // The shortage may be this edge's alone, and then players should ask another.
   return {links_.misses_a_server() ? wire::RefusalReason::kEdgeFull : wire::RefusalReason::kNoSlot,
-          links_.tightest()};
+          room().tightest()};
 }
 
 void SourcePool::on_delivery(Time now, ServerLinks::Server& server, const Delivery& delivery,
@@ -422,8 +422,8 @@ void SourcePool::before_orders(Time now, ServerLinks::Server& server) {
 
 // They cost bytes between zones, and would be victims of that zone's failure too.
 void SourcePool::bring_some_home(Time now, const ServerLinks::Server& from) {
-  const bool roomy = links_.room_at_home();
-  if (!roomy && (now < next_homecoming_ || links_.millislots_for_newcomers() < 1000)) return;
+  const bool roomy = room().ample_at_home();
+  if (!roomy && (now < next_homecoming_ || room().millislots_for_newcomers() < 1000)) return;
   const Demand demand = roomy ? Demand::kNew : Demand::kOwed;
   std::size_t moves = 1 + (roomy ? from.streams.size() / kMovingOneIn : 0);
   for (const StreamId tap : from.streams) {

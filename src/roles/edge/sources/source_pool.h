@@ -92,6 +92,7 @@ class SourcePool : ServerLinks::Listener {
   // Its server both speaks and listens, or it needs none any more.
   bool in_touch(Time now, StreamId stream) const;
   const ServerLinks& links() const { return links_; }
+  const ServerRoom& room() const { return links_.room(); }
   void describe(EdgeStats& stats) const;
   void drop_links(Time now) { links_.drop_all(now); }
   Time poll(Time now);

@@ -155,7 +155,8 @@ void StreamTable::brake(Time now, Viewer& viewer, const wire::Late& late) {
   viewer.path.on_report(now, late, own_delays_);
   if (stream == nullptr) return;
   if (stream->scheduled()) {
-    viewer.path.brake_late_frames(now, late, stream->next_for(viewer), stream->group().speed);
+    viewer.path.brake_late_frames(now, late, stream->next_for(viewer), stream->group().speed,
+                                  stream->schedule());
     // What the edge's own stall explains is no reason to send more messages.
     const Duration own = own_delays_.worst_between(now - promise::kRateWindow, now);
     const bool long_messages =
@@ -251,11 +252,14 @@ void StreamTable::schedule_release(SharedStream& stream) {
 void StreamTable::release_due(Time now) {
   while (gather_due(now)) {
     for (SharedStream* stream : due_) {
-      const Time due = stream->next_due();
+      Time due = stream->next_due();
       if (due < now - promise::kCoveredDelay)
         stream->upkeep_.held_up_until = now + promise::kRateWindow;
-      if (due < now - kLongestCatchUp) slip(now, *stream);
-      release(now, *stream);
+      if (due < now - kLongestCatchUp) {
+        slip(now, *stream);
+        due = stream->next_due();
+      }
+      release(now, *stream, due);
       schedule_release(*stream);
     }
   }
@@ -293,12 +297,11 @@ void StreamTable::slip(Time now, SharedStream& stream) {
   hold_steady(now, stream, now + kSettlingTime);
 }
 
-void StreamTable::release(Time now, SharedStream& stream) {
+void StreamTable::release(Time now, SharedStream& stream, Time due) {
   std::vector<Viewer*> leaving;
-  const bool late = stream.next_due() < now - kLate;
   const std::uint64_t sent_before = sender_.stats().frames_sent;
   stream.release(now, last_hop_, leaving);
-  if (late) {
+  if (due < now - kLate) {
     const std::uint64_t sent = sender_.stats().frames_sent - sent_before;
     sender_.stats().late_frames += sent;
     if (own_delays_.worst_between(now - kLate, now) == 0s) sender_.stats().starved_frames += sent;
@@ -397,7 +400,7 @@ void StreamTable::review_audiences(Time now) {
 bool StreamTable::waiters_fit_apart(const SharedStream& stream) const {
   const std::uint64_t each = stream_link::millislots_for(stream.lecture(), stream.group().speed);
   return stream.audience_size() <= 1 ||
-         (stream.audience_size() - 1) * each <= sources_.links().millislots_for_newcomers();
+         (stream.audience_size() - 1) * each <= sources_.room().millislots_for_newcomers();
 }
 
 void StreamTable::keep_apart(Time now, SharedStream& stream, bool apart) {
@@ -480,7 +483,7 @@ void StreamTable::advise(Time now, SharedStream& stream) {
   // A player that has a stream to itself leaves it unasked.
   if (wait == 0s && stream.audience_size() == 1) wait.reset();
   if (wait &&
-      sources_.links().millislots_for_newcomers() <
+      sources_.room().millislots_for_newcomers() <
           kSlotsForAdvice * stream_link::millislots_for(stream.lecture(), stream.group().speed)) {
     wait.reset();
   }

@@ -103,7 +103,7 @@ class StreamTable : SourcePool::Listener {
   bool gather_due(Time now);
   // Moves the schedule back to the frame that is overdue.
   void slip(Time now, SharedStream& stream);
-  void release(Time now, SharedStream& stream);
+  void release(Time now, SharedStream& stream, Time due);
   void follow_planners(Time now);
   void obey(Time now, const Steer& steer);
   void obey(Time now, const Merge& merge);

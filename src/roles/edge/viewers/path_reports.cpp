@@ -27,7 +27,7 @@ void PathReports::begin_run(const wire::Play& play) {
   // Their holds came before the play. A recovery's follow it, numbered from its own first frame.
   if (play.switching || is_handover(intent_of(play))) return;
   brake_.clear();
-  lagging_until_ = Time::min();
+  lost_window_ends_ = lagging_until_ = Time::min();
 }
 
 void PathReports::note_loss(Time at) {
@@ -53,7 +53,7 @@ void PathReports::on_report(Time now, const wire::Late& late, const OwnDelays& o
 }
 
 void PathReports::brake_late_frames(Time now, const wire::Late& late, Frame next,
-                                    SpeedPercent speed) {
+                                    SpeedPercent speed, const Schedule& schedule) {
   if (late.request != request_) return;
   const Frame window = promise::most_frames_in_window(speed);
   for (std::size_t i = 0; i < late.frames.size(); ++i) {
@@ -61,6 +61,10 @@ void PathReports::brake_late_frames(Time now, const wire::Late& late, Frame next
     const Frame frame = late.frames[i] + window;
     const Time until = std::min(wire::time_of_stamp(late.stamps[i]), now) + promise::kRateWindow +
                        promise::kQuickestPathDoubt;
+    // A brake that gave way would leave that window too full all the same, and the next too empty.
+    // So would one for the rest of that burst.
+    if (until - schedule.due(frame) > promise::kLongestBurst) lost_window_ends_ = until;
+    if (until >= lost_window_ends_ && until < lost_window_ends_ + promise::kLongestBurst) continue;
     brake_.hold(frame, until);
   }
 }

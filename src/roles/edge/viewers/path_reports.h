@@ -19,8 +19,9 @@ class PathReports {
   // own delays explain is not held against the path: that would shorten messages, and so add to the
   // edge's work just when it is behind.
   void on_report(Time now, const wire::Late& late, const OwnDelays& own);
-  // `next` is the viewer's next frame, on a stream of this speed.
-  void brake_late_frames(Time now, const wire::Late& late, Frame next, SpeedPercent speed);
+  // `next` is the viewer's next frame, on a stream of this speed and schedule.
+  void brake_late_frames(Time now, const wire::Late& late, Frame next, SpeedPercent speed,
+                         const Schedule& schedule);
   // With more lag than `most`, the next delay could make a burst that is past mending.
   void note_lag(const Schedule& schedule, Duration most) {
     lagging_until_ = std::max(lagging_until_, brake_.lags_until(schedule, most));
@@ -51,6 +52,7 @@ class PathReports {
   bool reports_ = false;
   wire::RequestId request_ = 0;
   Brake brake_;
+  Time lost_window_ends_ = Time::min();  // The last that began with a burst past mending.
   Time lagging_until_ = Time::min();
   Time held_up_until_ = Time::min();
   Time delayed_at_ = Time::min();

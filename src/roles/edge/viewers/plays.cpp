@@ -72,7 +72,7 @@ bool Plays::can_promise(Time now, const Viewer& viewer) {
   const Viewer::Request& request = *viewer.request;
   const Spot spot{request.group(), *request.play.frame};
   if (kBookingTogether * (booked_millislots_ + millislots_of(request)) <=
-      table_.sources().links().millislots_for_newcomers()) {
+      table_.sources().room().millislots_for_newcomers()) {
     return true;
   }
   // Otherwise a newcomer could get a pass for any frame that somebody's stream will reach.
@@ -278,7 +278,7 @@ void Plays::wait_for(Time now, Viewer& viewer, Frame frame, StreamId except) {
 }
 
 std::size_t Plays::free_slots(const Copies& copies) const {
-  return table_.sources().links().free_millislots() /
+  return table_.sources().room().free_millislots() /
          stream_link::millislots_for(copies.lecture, copies.speed);
 }
 

@@ -1,0 +1,12 @@
+# Two mistakes of the simulations' judges
+
+**State:** open
+
+**Cost:** none to a student. About one seed in 10,000 and one race in 20,000 fail by them
+
+| Runs | The judge says | What happened |
+|---|---|---|
+| Seeds 94006517 and 94010047 | The cluster did not heal | An edge was found sick during the faults. A new director began its 30 s of rest afresh, [as the manual says](../../docs/sick-nodes.md), so it was still out when the run ended. No newcomer was refused. The judge wants every edge in the map |
+| Races 95011643, 95011790, 95012458, 95014209 and 95015603 | A save is lost | The cap dropped the row as a glance, on a replica that knew what its source had played. Another replica had presumed it a real place, and the judge goes by that. Each mark shows under 30 s of play. This is read from the rows, so it is likely and not certain |
+
+**Fix.** None. Both judges were left as strict as they are.
