@@ -300,6 +300,37 @@ test("a stall at the start of each of two runs does not shrink the picture", () 
   assert.equal(rig.rendition, STANDARD);
 });
 
+/** Ever longer holds until two have outlasted the cushion, from so many seconds into a key interval. */
+function stallTwice(kbit_s: number, phase: number): Rig {
+  const rig = new Rig(kbit_s);
+  rig.run(12 + phase);
+  assert.equal(rig.rendition, STANDARD);
+  rig.doubtsAllowed = Infinity;
+  for (let holds = 0; rig.viewing.playhead.stalls < 2; holds++) {
+    assert(holds < 4, "the screen did not stall");
+    rig.hold(600 + 700 * holds);
+    rig.run(3);
+  }
+  return rig;
+}
+
+test("two stalls do not shrink the picture on a link that is many times fast enough", () => {
+  for (let phase = 0; phase < 2; phase += 0.25) {
+    const rig = stallTwice(30_000, phase);
+    rig.run(4);
+    assert(
+      rig.shown.slice(-200).every(({ rendition }) => rendition === STANDARD),
+      `at ${phase} s`,
+    );
+  }
+});
+
+test("they do on one with little to spare", () => {
+  const rig = stallTwice(3000, 0);
+  rig.run(4);
+  assert(rig.shown.slice(-200).some(({ rendition }) => rendition === SMALL));
+});
+
 test("the size on the screen decides between the large renditions", () => {
   for (const [width, expected] of [
     [400, SMALL],

@@ -44,6 +44,8 @@ const PARDON_MS = 30_000;
 const LONGEST_BAN_MS = 640_000;
 // One stall may be an outage or an edge's failure, which a smaller rendition would not have cured.
 const SECOND_STALL_MS = 15_000;
+// Nor any stall, on a link that usually carries a rendition's peak this many times over.
+const AMPLE = 4;
 
 /**
  * Chooses the rendition. A stream comes no faster than it plays, so the link's speed shows only in
@@ -147,7 +149,9 @@ export class Ladder {
     this.probeStep(now, frames, present);
     // A lossy link often falls behind and catches up, which is what the cushion is for.
     const overfull = this.path.fallingBehind || this.isTooMuch(this.rungs[present], speed);
-    const struggling = (overfull && lead < this.path.delay) || this.stalledTwice;
+    const struggling =
+      (overfull && lead < this.path.delay) ||
+      (this.stalledTwice && !this.isAmple(this.rungs[present], speed));
     this.stalledTwice = false;
     if (present > 0 && struggling) return this.retreat(now, present);
     const fitting = this.highest(now, (rung) => this.fits(rung, speed));
@@ -212,6 +216,13 @@ export class Ladder {
   private isTooMuch(rung: Rendition | undefined, speed: number): boolean {
     const needed = ((rung?.mean_kbit_s ?? 0) * speed) / NORMAL_SPEED;
     return this.probes.slice(-2).filter(({ kbit_s }) => kbit_s < needed).length === 2;
+  }
+
+  /** By the middle probe, as a stall spoils any that it meets. */
+  private isAmple(rung: Rendition | undefined, speed: number): boolean {
+    const rates = this.probes.map(({ kbit_s }) => kbit_s).sort((one, other) => one - other);
+    const usual = rates[Math.floor(rates.length / 2)] ?? 0;
+    return usual >= (AMPLE * (rung?.peak_kbit_s ?? Infinity) * speed) / NORMAL_SPEED;
   }
 
   private highest(now: number, passes: (rung: Rendition, index: number) => boolean): number {
