@@ -25,7 +25,7 @@ from store import Cluster, Distance, Meddler, Store, one_part, wait_until
 
 CONVOY, WEED = (str(Path(name).resolve()) for name in sys.argv[1:3])
 # The studio asks these on a timer, whatever happens to lectures.
-STUDIO_LISTINGS = tuple(f"GET ?list-type=2&prefix={folder}%2F" for folder in ("deletions", "uploads", "viewings", "figures"))
+STUDIO_LISTINGS = tuple(f"GET ?list-type=2&prefix={folder}%2F" for folder in ("deletions", "uploads", "pieces", "visits", "viewings", "figures"))
 FORMAT_1 = Path(__file__).parent.parent / "adapters/media/format-1"
 FORMAT_2 = FORMAT_1.with_name("format-2")
 COURSES = FORMAT_1.with_name("format-2-courses")

@@ -714,8 +714,15 @@ class InABucket(InAFolder):
         self.meddle(lambda request: None).fault = lambda request: misses.pop() if misses and request.line == f"GET {upload[4:]}" else None
         self.assertEqual((self.send(upload, 0, b"ab").status, misses), (204, []))
 
+    def freeze_the_clusters_studio(self):
+        """Its sweep would do what a test expects of its own studio, and past any Meddler."""
+        other = int(subprocess.check_output(["pgrep", "--parent", str(self.cluster.up.pid), "--full", r"^\S+ studio "]))
+        os.kill(other, signal.SIGSTOP)
+        self.addCleanup(os.kill, other, signal.SIGCONT)
+
     def test_a_studio_finishes_a_deletion_that_broke_off(self):
         outcome = self.outcome(self.upload(self.video))
+        self.freeze_the_clusters_studio()
         way = self.meddle(lambda request: 403 if request.line.startswith("DELETE lectures/") else None)
         self.cluster.run("lectures", "remove", outcome["lecture"], via=way)
         places = f"lectures/{outcome['lecture']}/", f"originals/{outcome['id']}", "deletions/"
@@ -746,10 +753,7 @@ class InABucket(InAFolder):
                 return status, json.dumps(waits).encode(), tag
             return (200, b"", '"kept from the others"') if request.line == "PUT waits/lectures" else None
 
-        # The cluster's own studio would overtake it.
-        other = int(subprocess.check_output(["pgrep", "--parent", str(self.cluster.up.pid), "--full", r"^\S+ studio "]))
-        os.kill(other, signal.SIGSTOP)
-        self.addCleanup(os.kill, other, signal.SIGCONT)
+        self.freeze_the_clusters_studio()
         self.meddle(lambda request: None).fault = fault
         wait_until("the deletion", lambda: deleting.is_set() or not self.store.keys(places[0]))
         self.assertTrue(deleting.is_set())
