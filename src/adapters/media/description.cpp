@@ -89,6 +89,7 @@ json describe(const Lecture& lecture, const std::vector<std::string>& viewers_co
           {"courses", lecture.courses},
           {"release", release == 0 ? json() : json(time_text(release))},
           {"recording", synthetic ? 0 : lecture.cut()},
+          {"untrimmed_recording", synthetic ? 0 : recording.standard().salt},
           {"frames", bounds.end},
           {"trim", lecture.trimmed() ? json{{"first", bounds.first}, {"end", bounds.end}} : json()},
           {"downloads", lecture.downloads},

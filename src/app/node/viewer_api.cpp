@@ -25,9 +25,12 @@ std::optional<LectureId> lecture_in(std::string_view path, std::string_view suff
 
 nlohmann::json describe_places(const std::optional<PositionRecord>& record) {
   auto places = nlohmann::json::array();
-  for (const wire::KeptPlace& place : places_for_players(record.value_or(PositionRecord()))) {
+  if (!record) return places;
+  for (const wire::KeptPlace& place : places_for_players(*record)) {
     places.push_back({{"frame", place.frame}, {"viewing", place.viewing}, {"time", place.time}});
     if (place.glance) places.back()["glance"] = true;
+    for (const auto& [first, end] : record->progress.runs)
+      if (first <= place.frame && place.frame < end) places.back()["played_to"] = end;
   }
   return places;
 }

@@ -45,9 +45,9 @@ std::set<LectureId> parse_ids(std::string_view text) {
 }
 
 nlohmann::json latest_place(const PositionRecord& record, bool watched) {
-  const std::vector<wire::KeptPlace> places = places_for_players(record);
-  if (places.empty()) return nullptr;
-  const wire::KeptPlace& first = places.front();
+  const std::optional<wire::KeptPlace> found = progress_place(record);
+  if (!found) return nullptr;
+  const wire::KeptPlace& first = *found;
   nlohmann::json place{{"frame", first.frame}, {"viewing", first.viewing}, {"time", first.time}};
   if (first.glance) place["glance"] = true;
   if (watched) place["watched"] = true;

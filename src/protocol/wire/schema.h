@@ -78,6 +78,7 @@ void fields(auto& io, Is<Save> auto& save) {
   io.optional("played", save.played);
   io.optional("runs", save.runs);
   io.optional("rank", save.rank);
+  io.optional("untrimmed_recording", save.untrimmed_recording);
   io.check(save.runs.size() % 2 == 0 && save.runs.size() <= 2 * Save::kMostRuns,
            "\"runs\" must hold at most 32 pairs of frames");
   io.check(save.sequence > 0, "\"sequence\" starts at 1");
@@ -109,6 +110,7 @@ void fields(auto& io, Is<Play> auto& play) {
   io.optional("pass", play.pass);
   io.optional("waited_ms", play.waited);
   io.optional("silent", play.silent);
+  io.optional("skip_glances", play.skip_glances);
   io.check(is_offered_speed(play.speed), "\"speed\" must be 75, 100, 125, 150, 175 or 200");
   io.check(play.rendition <= kLastRendition, "\"rendition\" must be from 0 to 15");
   io.check(play.reason == PlayReason::kStart || play.viewing != 0,

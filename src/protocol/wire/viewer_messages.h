@@ -62,6 +62,7 @@ struct Save {
   std::optional<Frame> played;         // How many frames the viewing has shown in all.
   std::vector<Frame> runs;  // Of those not yet acknowledged: each first frame, and each end.
   std::uint64_t rank = 0;   // Of the latest `saved`.
+  std::optional<std::uint32_t> untrimmed_recording;  // The one whose frames `runs` names.
 };
 
 enum class PlayReason : std::uint8_t { kStart, kSeek, kRecover, kHandover };
@@ -96,6 +97,7 @@ struct Play {
   std::string pass;
   Duration waited{};  // The screen has been owed a frame for this long.
   Address silent;     // In a recovery: the edge whose silence is the only sign of a failure.
+  bool skip_glances = false;  // With no frame: continue from the latest place that is no glance.
 };
 
 struct Halt {

@@ -269,6 +269,7 @@ nlohmann::json undecided(nlohmann::json description) {
                       {"thumbnail_interval", nullptr},
                       {"downloads", false},
                       {"download_bytes", nullptr}});
+  description["untrimmed_recording"] = description["recording"];
   return description;
 }
 

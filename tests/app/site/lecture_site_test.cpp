@@ -96,7 +96,7 @@ TEST_F(LectureSiteTest, DescribesIngestedAndSyntheticLectures) {
     "sound_rendition": null, "thumbnail_interval": null,
     "sound": null, "captions": {"language": "pt"}, "chapters": [],
     "owner": "PHY 2", "course_title": null, "order": 100000, "trim": null, "downloads": false,
-    "download_bytes": null,
+    "download_bytes": null, "untrimmed_recording": 7,
     "caption_tracks": [{"language": "pt"}, {"language": "en-GB"}]})"_json);
   EXPECT_EQ(get("/v1/lectures/100000/captions", {{"language", "en-GB"}}).content(), "WEBVTT en");
   EXPECT_EQ(get("/v1/lectures/100000/captions", {{"language", "fr"}}).status, 404);

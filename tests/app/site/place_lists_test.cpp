@@ -80,10 +80,27 @@ TEST_F(PlaceListsTest, APageSavesByTheRulesOfAWebSocket) {
   EXPECT_EQ(save("8", glance)["type"], "saved");
   EXPECT_EQ(save("7", {.sequence = 2, .position = 81'100})["kept"], true);
   const nlohmann::json first = first_place();
-  EXPECT_EQ(first["frame"], 50);
-  EXPECT_EQ(first["glance"], true);
+  EXPECT_EQ(record.place(), 50);
+  EXPECT_EQ(first["frame"], 81'100) << "a glance is no progress";
   EXPECT_EQ(first["watched"], true);
   EXPECT_EQ(writes, 4);
+}
+
+TEST_F(PlaceListsTest, AGlanceIsTheProgressOfAStudentWhoHasNoOtherPlace) {
+  save("8", {.sequence = 1, .position = 50, .played = 25});
+  EXPECT_EQ(first_place()["frame"], 50);
+  EXPECT_EQ(first_place()["glance"], true);
+}
+
+TEST_F(PlaceListsTest, PlayOfAnotherRecordingDoesNotCount) {
+  wire::Save whole{.sequence = 1, .position = 89'000, .played = 89'000, .runs = {0, 89'000}};
+  whole.untrimmed_recording = 5;
+  EXPECT_EQ(save("7", whole)["type"], "saved");
+  EXPECT_FALSE(first_place().contains("watched"));
+  whole.sequence = 2;
+  whole.untrimmed_recording = 0;
+  save("7", whole);
+  EXPECT_EQ(first_place()["watched"], true);
 }
 
 TEST_F(PlaceListsTest, ABadOrForbiddenSaveWritesNothing) {

@@ -428,6 +428,23 @@ TEST_F(Saving, FourGlancesPushOutNoPlaceThatWasWatchedTo) {
   EXPECT_FALSE(others.back().glance);
 }
 
+TEST_F(Saving, AStartMaySkipGlancesIfThereIsAnotherPlace) {
+  const auto start = [&]() -> Client& {
+    Client& client = connect({.request = 1, .lecture = 7, .skip_glances = true}, "ana");
+    world.run_for(100ms);
+    return client;
+  };
+  send(watch(50), {.position = 100, .claim = true, .played = 50});
+  EXPECT_EQ(start().frames.at(0).frame, 100U);
+  send(watch(0), {.position = 4625, .claim = true, .played = 4625});
+  send(watch(9000), {.position = 9050, .claim = true, .played = 50});
+  EXPECT_EQ(continues_at(), 9050U);
+  Client& next = start();
+  EXPECT_EQ(next.frames.at(0).frame, 4625U);
+  send(next, {.position = 4626, .claim = true, .played = 1});
+  EXPECT_THAT(places(), ElementsAre(4626, 9050, 100));
+}
+
 TEST_F(Saving, WatchedGoesByWhatAllViewingsHavePlayed) {
   const LectureCut cut = cut_of(library.find(7, 0).value());
   const auto watched = [&] { return store.records.at(kAna).value().watched(cut); };

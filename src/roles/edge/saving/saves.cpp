@@ -36,6 +36,13 @@ std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
   return places;
 }
 
+std::optional<wire::KeptPlace> progress_place(const PositionRecord& record) {
+  const std::vector<wire::KeptPlace> places = places_for_players(record);
+  if (places.empty()) return std::nullopt;
+  const auto found = std::ranges::find(places, false, &wire::KeptPlace::glance);
+  return found == places.end() ? places.front() : *found;
+}
+
 void Saves::set_lecture(const LectureInfo& lecture) {
   follow_lecture(lecture);
   played_recording_ = cut_.recording;
@@ -90,7 +97,7 @@ PlaceUpdate Saves::update_for(Time now, DatedSave& dated) const {
     update.played_after =
         std::max({update.played_after, ticket, before(dated.written_after, doubt + paused_ago)});
   }
-  if (played_recording_ != cut_.recording) {
+  if (save.untrimmed_recording.value_or(played_recording_) != cut_.recording) {
     update.runs.emplace();
   } else if (save.played || !save.runs.empty()) {
     PlayedRuns& runs = update.runs.emplace();

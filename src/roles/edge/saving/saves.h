@@ -9,6 +9,8 @@ namespace convoy {
 // The record's places as players are told them, without that viewing's own.
 std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
                                                 std::uint64_t viewing = 0);
+// How far the student has got: the latest place that is no glance, or else the latest.
+std::optional<wire::KeptPlace> progress_place(const PositionRecord& record);
 inline LectureCut cut_of(const LectureInfo& lecture) {
   return {lecture.untrimmed_recording, {lecture.first, lecture.frames}};
 }

@@ -6,6 +6,16 @@ namespace convoy {
 
 using wire::RefusalReason;
 
+namespace {
+
+std::optional<Frame> place_to_continue(const wire::Play& play, const PositionStore::Result& read) {
+  if (!play.skip_glances || !read.record) return read.place();
+  const std::optional<wire::KeptPlace> place = progress_place(*read.record);
+  return place ? std::optional(place->frame) : std::nullopt;
+}
+
+}  // namespace
+
 void Saving::read_saved_position(Time now, Viewer& viewer) {
   hurry(viewer);
   const auto asked = std::pair(viewer.request->play.request, now);
@@ -18,11 +28,12 @@ void Saving::read_saved_position(Time now, Viewer& viewer) {
                 }
                 if (!result.quorum)
                   return listener_.refuse(then, *asker, RefusalReason::kNoQuorum, {});
-                const Frame saved = result.place().value_or(0);
+                const std::optional<Frame> place = place_to_continue(asker->request->play, result);
+                const Frame saved = place.value_or(0);
                 const LectureInfo& lecture = asker->request->lecture;
                 // One that a trim has cut off is not played from, and is kept for its undoing.
                 if (saved >= lecture.first && saved <= lecture.frames)
-                  asker->request->saved = result.place();
+                  asker->request->saved = place;
                 asker->request->play.frame =
                     std::max(saved < lecture.frames ? saved : 0, lecture.first);
                 listener_.serve(then, *asker);
