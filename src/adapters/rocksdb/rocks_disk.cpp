@@ -322,7 +322,7 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
       items.push_back(&entry);
     }
   }
-  std::ranges::sort(items, {}, &Entry::key);
+  std::ranges::stable_sort(items, {}, &Entry::key);
   std::vector<Entry> stored;
   stored.reserve(items.size());
   // A change is seldom longer than its save, and is in the batch twice: by its key and in the log.

@@ -122,20 +122,21 @@ PositionRecord row_and_mark(const PositionRecord& held, const PlaceUpdate& updat
   return change;
 }
 
-// Marks that drop as many rows as are too many, of those that are not offered.
+// Marks that drop as many rows as are too many, of those that are not offered. A real place stays, as
+// a replica that lags may see more of them than there are.
 PositionRecord cap(const PositionRecord& record, const Place& saved) {
   const Places offered = record.shown();
   std::vector<const Place*> spare;
   for (const Place& row : record.rows) {
     const bool is_offered = std::ranges::count(offered, row.viewing, &Place::viewing) > 0;
-    if (!is_offered && row.viewing != saved.viewing) spare.push_back(&row);
+    const bool is_real = record.is_visible(row) && !row.is_glance();
+    if (!is_offered && !is_real && row.viewing != saved.viewing) spare.push_back(&row);
   }
   std::ranges::sort(spare, {}, [&](const Place* row) {
-    const bool visible = record.is_visible(*row);
-    return std::tuple(visible && !row->is_glance(), row->time + kLiveFor > saved.time, visible,
-                      row->time, row->viewing);
+    return std::tuple(row->time + kLiveFor > saved.time, record.is_visible(*row), row->time,
+                      row->viewing);
   });
-  spare.resize(std::min(record.rows.size() - kMostRows, kMostMarks / 2));
+  spare.resize(std::min({record.rows.size() - kMostRows, kMostMarks / 2, spare.size()}));
   PositionRecord change;
   for (const Place* row : spare) {
     change.marks.push_back(record.mark_for(*row, row->time + 1));

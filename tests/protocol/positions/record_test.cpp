@@ -315,6 +315,11 @@ TEST_F(Rows, AReplicaThatMissedASaveDropsNoPlaceAsAGlance) {
   EXPECT_THAT(places(false), ElementsAre(5100));
 }
 
+TEST_F(Rows, AReplicaThatSeesTooManyPlacesDropsNone) {
+  for (Frame viewing = 1; viewing <= 2 * kMostRows; ++viewing) press(viewing, 100 * viewing);
+  EXPECT_NE(record.row_of(1), nullptr);
+}
+
 TEST_F(Rows, TwoThatContinueFromOneFrameDoNotHideEachOther) {
   press(1, 500);
   const PositionRecord before = record;

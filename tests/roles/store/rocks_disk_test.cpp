@@ -22,6 +22,17 @@ TEST_F(RocksDiskTest, AMergeAtLeisureNeedsNoCompanyAndKeepsItsTurn) {
   EXPECT_EQ(merge(entry(1, kAbsent)), bytes_of(second));
 }
 
+// As when a disk has hung.
+TEST_F(RocksDiskTest, OneStudentsQueuedSavesKeepTheirOrder) {
+  std::string entries;
+  for (Frame frame = 1; frame <= 100; ++frame) {
+    const PlaceUpdate save{.place = {frame, 1, frame, frame}, .claim = true, .from = frame - 1};
+    entries += entry(1, encode_value(save)) + entry(frame + 1, kAbsent);
+  }
+  ASSERT_TRUE(merge(entries));
+  EXPECT_EQ(read(1).value().shown().size(), 1);
+}
+
 TEST_F(RocksDiskTest, AgreesWithAMapThroughMergesDiscardsAndRestarts) {
   Random random(1);
   std::map<std::string, Value> model;
