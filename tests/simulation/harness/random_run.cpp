@@ -176,6 +176,20 @@ std::vector<std::string> wrongly_sick(Cluster& cluster, const Node* patient) {
   return lines;
 }
 
+// A node that the faults have made sick rests for as long as docs/sick-nodes.md says, and no
+// longer.
+Duration longest_rest(Cluster& cluster) {
+  DirectorNode* node = cluster.leader();
+  Duration longest{};
+  if (node == nullptr) return longest;
+  for (const auto& [name, entry] : (*node)->director.leader()->roster().entries()) {
+    const Ailment::Record record = entry.ailment.record(node->host().now());
+    if (record.phase == Ailment::Phase::kSick)
+      longest = std::max<Duration>(longest, 30s * (1 << (record.spells - 1)));
+  }
+  return longest;
+}
+
 std::uint32_t from_environment(const char* name, std::uint32_t otherwise) {
   const char* value = std::getenv(name);
   return value == nullptr ? otherwise : std::stoul(value);
@@ -253,6 +267,8 @@ RunResult run_seed(std::uint32_t seed, Weather weather, std::uint64_t memory_byt
   for (const check::Violation& each : check::judge(simulation.findings(newcomers), {}).examples) {
     result.problems.push_back("after the faults: " + check::describe(each));
   }
+  if (!simulation.cluster().serving())
+    simulation.world().run_for(longest_rest(simulation.cluster()));
   if (!simulation.findings(newcomers).refusals.empty() || !simulation.cluster().serving()) {
     result.problems.emplace_back("the cluster did not heal");
   }
