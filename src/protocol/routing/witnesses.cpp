@@ -123,7 +123,8 @@ Time Witnesses::poll(Time now, Time director_heard) {
   });
   if (const Time lost = reached() + kStoreLostAfter; now < lost) {
     silent_since_ = alone_since_ = kNever;
-    return poll_due_ = lost;
+    // A stall shows only by how late it makes this call.
+    return poll_due_ = std::min(lost, now + kRoundsToAnswer * kRound);
   }
   if (now < next_round_) return poll_due_ = next_round_;
   choose(now);

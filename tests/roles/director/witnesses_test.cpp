@@ -140,6 +140,21 @@ TEST_F(Witnessing, FindsOutWhetherASilentEdgeHasFailed) {
   EXPECT_EQ(edges[0].health_of({}), kSound);
 }
 
+// A player doubts its edge after 700 ms.
+TEST_F(Witnessing, NoEdgeCallsItselfSoundAfterAStallAsTheStoreFails) {
+  start(std::string(12, 'a'));
+  world.run_for(5s);
+  for (EdgeThatAsks& edge : edges) {
+    ASSERT_EQ(edge.health_of({}), wire::EdgeHealth::kSound);
+    edge.host.freeze();
+    edge.lose_store();
+    world.run_for(650ms);
+    edge.host.wake();
+    world.run_for(1s);
+    EXPECT_EQ(edge.health_of({}), wire::EdgeHealth::kUnknown) << edge.host.address();
+  }
+}
+
 TEST_F(Witnessing, HasNoVerdictUntilAnEdgeHasAnsweredSinceOrHasHadItsTime) {
   using enum wire::EdgeHealth;
   start(std::string(30, 'a'));
