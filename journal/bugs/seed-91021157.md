@@ -1,16 +1,24 @@
-# A victim who reaches only a severed edge goes back
+# Victims went back at a severed edge, though the store had its quorum
 
-**State:** open
+**State:** fixed while some working edge reaches the store. Otherwise a limit
 
-**Cost:** if every edge that they try is dead, frozen or cut off from the store, a stalled viewer can go back to their last acknowledged place although the store has its quorum
+**Cost:** a victim dials an edge that has just failed it before it asks a draining one again, and waits 150 ms and a handshake for it. A `draining` edge is asked last for 5 s
 
-Seed 91021157 found it, and shows it at 5d30f335 too. Of three edges, one was frozen, the viewer's own was killed, and the third's zone was cut off from the others. The viewer went back by 30 frames.
+Seeds found it: 91021157, five of 20,064 later ones, and 9704787 and 9702377 of 17,869 more. A severed edge [cannot tell a cut from the others' death](severed-or-alone.md).
+So it refuses a victim once, and takes a second request to mean that the player has found nothing better. It then answers `no_quorum`, and sends the viewer back.
 
-**Cause.** The third edge refused the recovery, so the player opened a connection there for saving alone. That edge answered `no_quorum`, as it [cannot tell a cut from the others' death](severed-or-alone.md).
+**Cause.** The second request did not mean that.
 
-Five of 20,064 later seeds show it too: 94002677, 94002767, 94003857, 94005427 and 94010157, with 1 to 11 viewers each. There the severed edge admitted the recovery, mostly at the second asking, and sent the viewer back after 300 ms.
-In 94005427 a sound edge was left, which the traced viewer's requests never got to.
+| Seeds | Why a sound edge was not asked |
+|---|---|
+| 9704787, 9702377 | The victims' own edge had woken from a freeze, and let them go. That made it the latest suspect, so the severed edge was asked before it again |
+| 94005427 | A refusal named a sound edge in `also_try`. The player passed over that as it was on the list already, as a fallback, and then dropped all fallbacks because an edge had answered |
 
-**Fix.** None. A player that took no such answer from a severed edge would stand still for as long as the other zones are really dead.
+**Fix,** in both players. An edge that refuses as `draining` becomes a suspect, and a doubted edge that then lets go keeps its earlier turn. Fallbacks are dropped before `also_try` is read.
 
-**Test.** None but those seeds. The seeds do not excuse it.
+**What is left has no fix.** In 94002677, 94002767, 94003857 and 94010157 every edge that could reach the store was dead, frozen, deaf or drained.
+The viewer and the severed zone then receive exactly what they would if the other zones had died, and in that case promise 4 demands going back within 3 s. No place can be saved in either.
+Standing still instead would stop every victim of a real loss of two zones until the store is back. The seeds' judge does not excuse it.
+
+**Tests.** "an edge that has woken is asked before one that is cut off is asked again" and "also if it is a fallback…" in `tests/scenarios` fail in both players without the fix.
+`Simulation.ASeveredEdgeSendsNobodyBackWhileAnotherCouldSave` has the three seeds. `KnownBug.AVictimWhoReachesOnlyASeveredEdgeGoesBack` shows what is left.

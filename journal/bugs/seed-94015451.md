@@ -1,6 +1,6 @@
 # With no quorum, the last edge sends its victims to a failed one
 
-**State:** open
+**State:** fixed where the failed edge had already failed that viewer
 
 **Cost:** with no quorum and only one edge that works, victims go on after 3.1 to 3.3 s, where 3 s is promised
 
@@ -10,6 +10,6 @@ Seeds 94015451 and 94002692, the second with memory at the edge, found it at 8b0
 The player asks the failed edge, waits 700 ms, and returns. Its save then waits for the missing quorum again, about a second in the first seed.
 In the second, the save got a ticket, and the viewer was detached once more while its repeat was unanswered. One viewer of each seed was traced.
 
-**Fix.** None tried.
+**Fix.** A player gives an edge that has just failed it 150 ms and a handshake, and then asks the next. That mends 94015451. In 94002692 the deaf edge was new to the viewer, who still needs 3.1 s.
 
-**Test.** None but those seeds.
+**Test.** "an edge that has just failed soon gets a rival" in `tests/scenarios/failures.txt` fails in both players without the fix. What is left has only its seed.

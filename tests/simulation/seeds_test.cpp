@@ -59,6 +59,26 @@ TEST(Simulation, ASecondCutFromTheStoreSendsNobodyBack) {
 // A stranded edge asked one that had just died to relay, and then waited a second to ask another.
 TEST(Simulation, ADeadRelaySendsNobodyBack) { expect_a_good_run(91001687, Weather::kDisaster); }
 
+// The victims' own edge had woken, but they asked the severed one twice before it.
+TEST(Simulation, ASeveredEdgeSendsNobodyBackWhileAnotherCouldSave) {
+  for (const std::uint32_t seed : {9704787, 9702377, 94005427})
+    expect_a_good_run(seed, Weather::kZoneDisaster);
+}
+
+// Both edges that could reach the store are frozen.
+TEST(KnownBug, AVictimWhoReachesOnlyASeveredEdgeGoesBack) {
+  const RunResult result = run_seed(94003857, Weather::kZoneDisaster);
+  EXPECT_FALSE(result.problems.empty());
+  EXPECT_THAT(
+      result.problems,
+      ::testing::Each(::testing::ContainsRegex("^order at 1[12]\\..*had its quorum.*edge2")));
+}
+
+// An edge is sick when the faults end, and a new director begins its rest afresh.
+TEST(Simulation, ASickEdgeIsBackAfterItsRest) {
+  expect_a_good_run(9702787, Weather::kZoneDisaster);
+}
+
 // It needs a routine save on its way as an edge is briefly cut off, which most courses have.
 TEST(Simulation, AStalledScreenDoesNotWaitOutNoQuorumTwice) {
   for (std::uint32_t number = 0; number < 4; ++number) {

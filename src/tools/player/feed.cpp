@@ -318,7 +318,8 @@ void Feed::lose_frames(Time now, Flow next, const Loss& loss) {
 
 void Feed::lose_link(Time now, std::string_view cause) {
   end_splice(now);
-  chooser_.suspect(now, link_->address());
+  // One that was doubted keeps its turn, before those that have failed the viewer since.
+  if (!watch_.doubted()) chooser_.suspect(now, link_->address());
   requester_.on_close(link_->id());
   const Loss loss{cause, link_->address(), cause == kSilent ? Sign::kSilence : Sign::kClose};
   link_.reset();

@@ -58,12 +58,17 @@ bool Request::take_as_decline(const Address& edge, const wire::Refused& refused,
   return true;
 }
 
-void Request::on_edge_full(Time now, const wire::Refused& refused) {
-  if (!edge_full_ || edge_full_->retry < refused.retry) edge_full_ = refused;
+void Request::drop_fallbacks() {
   const auto unneeded = std::ranges::remove_if(
       edges_ | std::views::drop(next_edge_),
       [&](const Address& edge) { return std::ranges::count(fallbacks_, edge) != 0; });
   edges_.erase(unneeded.begin(), unneeded.end());
+  fallbacks_.clear();
+}
+
+void Request::on_edge_full(Time now, const wire::Refused& refused) {
+  if (!edge_full_ || edge_full_->retry < refused.retry) edge_full_ = refused;
+  drop_fallbacks();
   // Starting over costs a victim more than hearing out the next edge does.
   if (play_.reason == wire::PlayReason::kRecover) {
     refuse_at_ = std::max(refuse_at_, now + context_.handshake_time() + timing::kHedge);
@@ -72,8 +77,9 @@ void Request::on_edge_full(Time now, const wire::Refused& refused) {
 
 void Request::also_try(Time now, const Address& edge, const EdgeChooser& chooser) {
   const auto suspect = [&](const Address& each) { return chooser.suspects(now, each); };
-  if (extras_.size() == kMostExtras || suspect(edge) || std::ranges::count(edges_, edge) != 0)
-    return;
+  if (extras_.size() == kMostExtras || suspect(edge)) return;
+  drop_fallbacks();
+  if (std::ranges::count(edges_, edge) != 0) return;
   extras_.push_back(edge);
   edges_.insert(std::ranges::find_if(edges_ | std::views::drop(next_edge_), suspect), edge);
 }
@@ -108,6 +114,7 @@ void Request::advance(Time now, EdgeLink* present, KeptLinks& kept, const EdgeCh
   Duration limit = is_behind_proxy(edge) ? timing::kGiveUpOnProxy : timing::kGiveUp;
   if (last_resort) limit = timing::kSilence + context_.handshake_time();
   hedged_ = !attempts_.empty();
+  asked_suspect_ = chooser.suspects(now, edge);
   if (play_.reason != wire::PlayReason::kHandover) context_.events.on_asked(now, edge);
   const bool over_present = present != nullptr && present->address() == edge;
   std::unique_ptr<EdgeLink> link = over_present ? nullptr : kept.take(edge);
@@ -184,7 +191,7 @@ Time Request::hedge_time() const {
                                : std::max(timing::kSilence, handshake + 2 * kHedge);
   // A second silent edge has less of the viewer's time to spend, as has one after a slow failure.
   if (urgent ? attempts_.size() > 1 : hedged_) return asked + wait / 4;
-  if (!urgent) return asked + wait;
+  if (!urgent) return asked + (asked_suspect_ ? handshake + kHedge : wait);
   const Time last_useful = rivals_by_ + context_.reading_lag - handshake - wire::kShortestAnswer;
   return std::clamp(last_useful, asked + wait / 4, asked + wait);
 }

@@ -68,6 +68,8 @@ class Request {
     Duration limit;
   };
 
+  // Those not yet asked, now that an edge has answered.
+  void drop_fallbacks();
   // The latest whose handshake is under way, or null.
   const Attempt* dialling() const;
   Time next_turn(const EdgeLink* present, const KeptLinks& kept) const;
@@ -88,7 +90,8 @@ class Request {
   std::optional<wire::Refused> edge_full_;
   std::size_t next_edge_ = 0;
   std::vector<Attempt> attempts_;
-  bool hedged_ = false;  // The latest edge was asked because an earlier one was silent.
+  bool hedged_ = false;         // The latest edge was asked because an earlier one was silent.
+  bool asked_suspect_ = false;  // The latest edge has lately failed the viewer.
 };
 
 }  // namespace convoy::player

@@ -97,6 +97,10 @@ std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
   if (refused.cause == wire::Cause::kNoStreamServer && now < unheard_at_ + timing::kGiveUp)
     request_->ask_no_others();
   const EdgeLink* asked = request_->find(link);
+  // One that is cut off serves whoever asks twice, and may then send them back for want of a
+  // quorum.
+  if (asked != nullptr && refused.cause == wire::Cause::kDraining)
+    chooser_.suspect(now, asked->address());
   const bool declined =
       asked != nullptr && request_->take_as_decline(asked->address(), refused, trusted);
   auto refuser = request_->release(link);

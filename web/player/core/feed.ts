@@ -449,11 +449,13 @@ export class Feed implements LinkEvents {
   }
 
   private loseLink(sign: Sign): void {
+    const { doubted } = this.watch;
     const link = this.replaceLink(undefined);
     if (!link) return;
     link.close();
     this.lostPlace.onLost();
-    this.routes.suspect(link.edge);
+    // One that was doubted keeps its turn, before those that have failed the viewer since.
+    if (!doubted) this.routes.suspect(link.edge);
     this.requester.onClose(link);
     this.listener.onLinkChanged();
     this.loseFrames("stopped", { edge: link.edge, sign });

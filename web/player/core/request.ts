@@ -41,7 +41,7 @@ export class Request {
   private attempts: Attempt[] = [];
   /** Still to be asked. */
   private edges: string[];
-  private readonly route: string[];
+  private route: string[];
   private fallbacks: string[];
   private readonly decliners = new Set<string>();
   private readonly extras = new Set<string>();
@@ -158,8 +158,9 @@ export class Request {
 
   /** For an edge that a refusal names. The first few go after the route's, but before suspects. */
   alsoTry(edge: string, routes: Routes): void {
-    const listed = this.extras.has(edge) || this.isOnRoute(edge);
-    if (this.extras.size === MOST_EXTRAS || routes.suspects(edge) || listed) return;
+    if (this.extras.size === MOST_EXTRAS || routes.suspects(edge)) return;
+    this.dropFallbacks();
+    if (this.extras.has(edge) || this.isOnRoute(edge)) return;
     this.extras.add(edge);
     const suspect = this.edges.findIndex((each) => routes.suspects(each));
     this.edges.splice(suspect < 0 ? this.edges.length : suspect, 0, edge);
@@ -190,7 +191,7 @@ export class Request {
 
   onEdgeFull(refused: Message<"refused">, handshake: number): void {
     if (!this.edgeFull || this.edgeFull.retry_ms < refused.retry_ms) this.edgeFull = refused;
-    this.edges = this.edges.filter((edge) => !this.fallbacks.includes(edge));
+    this.dropFallbacks();
     if (this.play.reason !== "recover") return;
     // Starting over costs a victim more than hearing out the next edge does.
     this.refuseAt = Math.max(this.refuseAt, this.environment.now() + handshake + HEDGE_MS);
@@ -212,6 +213,14 @@ export class Request {
     for (const { link } of this.attempts) this.giveUpOn(link);
   }
 
+  /** Those not yet asked, now that an edge has answered. */
+  private dropFallbacks(): void {
+    const unasked = this.edges.filter((edge) => this.fallbacks.includes(edge));
+    this.edges = this.edges.filter((edge) => !unasked.includes(edge));
+    this.route = this.route.filter((edge) => !unasked.includes(edge));
+    this.fallbacks = [];
+  }
+
   /** When another dial may join or replace a handshake that is under way. */
   private dialTime(earlier: Attempt, hedge: number, handshake: number): number {
     // A viewer who is too far away for the promise still has time for a second edge.
@@ -226,8 +235,10 @@ export class Request {
     return Math.max(hedge, earlier.asked + Math.max(turn, handshakeTurn));
   }
 
-  private hedgeTime(edge: string, { handshake, path }: Routes): number {
-    const asked = this.attempts.at(-1)?.asked ?? -Infinity;
+  private hedgeTime(edge: string, routes: Routes): number {
+    const { handshake, path } = routes;
+    const latest = this.attempts.at(-1);
+    const asked = latest?.asked ?? -Infinity;
     if (this.hedged && this.fallbacks.includes(edge)) return asked + REQUEST_GAP_MS;
     // No rival could answer in time, and its handshake would only crowd a slow link.
     const tooFar = HEDGE_MS + handshake + LEAST_WITHIN_MS > ANSWER_BY_MS;
@@ -235,6 +246,8 @@ export class Request {
     const wait = this.hedgeAfter(handshake);
     // A second silent edge has less of the viewer's time to spend, as has one after a slow failure.
     if (this.urgent ? this.attempts.length > 1 : this.hedged) return asked + wait / 4;
+    if (!this.urgent && latest && routes.suspects(latest.link.edge))
+      return asked + handshake + HEDGE_MS;
     const { rivalsBy = this.refuseAt } = this;
     const lastUseful = this.urgent ? rivalsBy - handshake - LEAST_WITHIN_MS : Infinity;
     return Math.max(Math.min(lastUseful, asked + wait - this.spent), asked + wait / 4);

@@ -184,6 +184,8 @@ export class Requester {
       this.environment.now() < this.unheardAt + GIVE_UP_MS
     )
       this.request.askNoOthers();
+    // One that is cut off serves whoever asks twice, and may then send them back for want of a quorum.
+    if (refused.cause === "draining") this.routes.suspect(link.edge);
     if (!this.asking || !this.request.isOnRoute(link.edge)) this.request.giveUpOn(link);
     else if (this.request.release(link)) this.kept.keep(link);
     if (this.asking && refused.also_try) this.request.alsoTry(refused.also_try, this.routes);
