@@ -122,8 +122,8 @@ PositionRecord row_and_mark(const PositionRecord& held, const PlaceUpdate& updat
   return change;
 }
 
-// Marks that drop as many rows as are too many, of those that are not offered. A real place stays, as
-// a replica that lags may see more of them than there are.
+// Marks that drop as many rows as are too many, of those that are not offered. A real place stays,
+// as a replica that lags may see more of them than there are.
 PositionRecord cap(const PositionRecord& record, const Place& saved) {
   const Places offered = record.shown();
   std::vector<const Place*> spare;
