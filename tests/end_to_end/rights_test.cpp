@@ -1,7 +1,8 @@
-// What other users of a machine can read of a library.
+// What other users of a machine can read of a library, and of nodes' folders.
 
 #include <sys/stat.h>
 
+#include "base/core/file.h"
 #include "end_to_end/harness.h"
 
 namespace convoy::end_to_end {
@@ -35,6 +36,20 @@ TEST_F(Rights, ALectureIsForItsOwnerAndGroupAlone) {
     ++seen;
   }
   EXPECT_GT(seen, 3);
+}
+
+TEST_F(Rights, ANodeShutsTheFilesThatAnEarlierReleaseLeftOpen) {
+  start({.edges = 1, .stream_servers = 1});
+  operate({"sign-out", "ada"});
+  const fs::path data = cluster_.config().nodes.at("edge-1").data;
+  wait_until("the edge has kept it", [&] { return fs::exists(data / "sign-outs"); });
+  cluster_.stop("edge-1");
+  write_file(data / "used-links", "");
+  write_file(data / "used-links.new", "");
+  for (const fs::path& path : fs::directory_iterator(data)) fs::permissions(path, fs::perms{0644});
+  cluster_.start("edge-1");
+  for (const char* name : {"sign-outs", "used-links", "used-links.new", "last-heard"})
+    EXPECT_EQ(rights(data / name, fs::perms::others_all), fs::perms::none) << name;
 }
 
 }  // namespace

@@ -8,11 +8,13 @@
 #include "adapters/auth/key_file.h"
 #include "adapters/auth/key_folder.h"
 #include "adapters/auth/sign_in.h"
+#include "adapters/backups/backup_file.h"
 #include "adapters/crypto/crypto.h"
 #include "adapters/net/fixture.h"
 #include "app/commands/store_console.h"
 #include "end_to_end/harness.h"
 #include "roles/store/first_issuer.h"
+#include "roles/store/founding.h"
 #include "roles/store/sign_in_records.h"
 
 namespace convoy::end_to_end {
@@ -170,6 +172,7 @@ TEST_F(SignIns, OfTwoWhoOpenALinkTogetherExactlyOneIsSignedIn) {
 
 TEST_F(SignIns, AfterARestoreIntoTheSameStoreANewLinkOpensWhateverItsDate) {
   using nlohmann::json;
+  operate({"links", "--refuse-until", "none"});  // The store was founded in the last 30 days.
   const auto keys =
       auth::read_token_keys(auth::KeyFolder{cluster_.config().keys.folder}.token_keys());
   const auth::TokenKey& key = *auth::signing_key(keys, auth::Audience::kViewer);
@@ -202,6 +205,7 @@ TEST_F(SignIns, ARestoreIntoANewStoreShutsEarlierLinksUntilTheOperatorMovesTheTi
   kill("edge", true);
   kill("store", true);
   cluster_.start_all();
+  operate({"links", "--refuse-until", "none"});  // Or the founding alone would shut them.
   operate({"positions", "restore", backup});
   for (const std::string& link : {used, unused})
     EXPECT_THAT(exchange(1, link, "2").headers["www-authenticate"], HasSubstr("old_link"));
@@ -213,6 +217,88 @@ TEST_F(SignIns, ARestoreIntoANewStoreShutsEarlierLinksUntilTheOperatorMovesTheTi
   EXPECT_THAT(operate({"links", "--refuse-until", "2020-01-31T10:00:00+01:00"}),
               HasSubstr("up to 2020-01-31T09:00:00Z"));
   EXPECT_EQ(exchange(2, unused, "3").status, 200);
+}
+
+TEST_F(SignIns, AStoreThatIsNewOrHasLostItsDisksShutsEarlierLinksWithNoRestore) {
+  const auto expect_shut_after = [&](const std::function<void()>& loss) {
+    const std::string used = link_for("ada");
+    ASSERT_EQ(exchange(1, used, "1").status, 200);
+    kill("edge", true);
+    loss();
+    cluster_.start_all();
+    EXPECT_THAT(exchange(2, used, "2").headers["www-authenticate"], HasSubstr("old_link"));
+  };
+  expect_shut_after([&] { kill("store", true); });
+  expect_shut_after([&] {
+    std::vector<std::string> lost = cluster_.probe().names("store");
+    lost.pop_back();
+    for (const std::string& name : lost) cluster_.stop(name);
+    for (const std::string& name : lost)
+      std::filesystem::remove_all(cluster_.config().nodes.at(name).data);
+    cluster_.launch(lost);
+    wait_until("the loss is accepted", [&] {
+      return convoy({"positions", "--config", cluster_.config_file(), "accept-loss"}).exit_code ==
+             0;
+    });
+  });
+  const std::string warning = "may open once more";
+  EXPECT_THAT(operate({"links", "--refuse-until", "now"}), testing::Not(HasSubstr(warning)));
+  EXPECT_THAT(operate({"links", "--refuse-until", "none"}), HasSubstr(warning));
+}
+
+TEST_F(SignIns, NoRestoreOpensALinkThatTheStoreRefuses) {
+  const std::string backup = folder_.path() / "backup";
+  // As under a fast clock, or in a shard that has since lost its orders.
+  const Fact latest_of_all{{{UINT64_MAX, 0}}};
+  std::string entries;
+  store::append_entry(entries, store::encode_key({"\037link cut-offs"}),
+                      store::encode_value(latest_of_all));
+  const Fact source{{{store::kSourceStore, store::find_layout(cluster_.config()).store}}};
+  store::append_entry(entries, store::encode_key(store::kSourceOfBackup),
+                      store::encode_value(source));
+  store::BackupFileWriter file(backup);
+  file.append(entries);
+  file.finish();
+  const std::string link = link_for("ada");
+  operate({"links", "--refuse-until", "now"});
+  operate({"positions", "restore", backup, "--without-ledger", "--issuer", "none"});
+  EXPECT_THAT(exchange(1, link, "1").headers["www-authenticate"], HasSubstr("old_link"));
+}
+
+TEST_F(SignIns, ATokenThatAnEarlierReleaseSpentAsALinkOpensNothingOnceTheFormatIsRaised) {
+  const std::string spent = token_for({"ada"});
+  const std::string unspent = token_for({"ada"});
+  const auto found_as_earlier_releases_did =
+      [&](store::Session& session) -> store::Session::Command {
+    co_await store::found_store(session, 1);
+    const Fact used{{{5, 1}}};
+    co_await session.ask(store::key_of_link(auth::name_of_link(spent)), used);
+    co_return "";
+  };
+  kill("edge");
+  kill("store");
+  for (const std::string& name : cluster_.probe().names("store"))
+    std::filesystem::remove_all(cluster_.config().nodes.at(name).data);
+  cluster_.launch(cluster_.probe().names("store"));
+  store::Console console(cluster_.config());
+  console.run(found_as_earlier_releases_did(console.session()));
+  cluster_.start_all();
+  ASSERT_EQ(ask(edge(1), "/v1/map", spent).status, 200);
+
+  operate({"positions", "raise-format"});
+  const auto refuses = [&](int number) {
+    return ask(edge(number), "/v1/map", spent).headers["www-authenticate"].find("used_link") !=
+           std::string::npos;
+  };
+  wait_until("both edges refuse it", [&] { return refuses(1) && refuses(2); });
+  EXPECT_THAT(Watcher(edge(2), spent).last_word(), HasSubstr("used_link"));
+  EXPECT_TRUE(Watcher(edge(2), unspent).plays_on());
+
+  kill("edge");
+  kill("store");
+  cluster_.launch({"edge-1"});
+  wait_until("it answers", [&] { return ask(edge(1), "/v1/map", "").status != 0; });
+  EXPECT_TRUE(refuses(1)) << "with no store";
 }
 
 TEST_F(SignIns, TheEdgeThatOpenedALinkKeepsItSpentThroughTheLossOfTheStore) {
@@ -229,6 +315,7 @@ TEST_F(SignIns, TheEdgeThatOpenedALinkKeepsItSpentThroughTheLossOfTheStore) {
   EXPECT_EQ(ask(edge(1), "/v1/sign-in", links[0], "2").status, 503) << "with no store";
 
   cluster_.start_all();
+  operate({"links", "--refuse-until", "none"});  // Or the founding alone would shut them.
   EXPECT_EQ(exchange(1, links[1], "2").status, 401);
   store::Console console(cluster_.config());
   console.run(await_records_of(console.session(), links));

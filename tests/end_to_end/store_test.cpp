@@ -42,6 +42,15 @@ class StoreCommands : public ClusterTest {
     cluster_.start_all();
   }
 
+  void forget_notes() {
+    const auto forgotten = net::fetch_blocking(
+        {.method = "POST",
+         .url = "http://" + cluster_.config().cluster.etcd[0] + "/v3/kv/deleterange",
+         .body = R"({"key": "L2NvbnZveS92MS9sZWRnZXIv", "range_end": "L2NvbnZveS92MS9sZWRnZXIw"})",
+         .timeout = 60s});  // All of /convoy/v1/ledger/, in base 64.
+    ASSERT_THAT(forgotten.response.value().body, ::testing::HasSubstr("deleted"));
+  }
+
   // As an earlier release wrote it, with no issuer. Student 17 is at frame 1111.
   std::string write_unmarked_backup(WallTime time = 0) {
     std::string backup = folder_.path() / "positions.backup";
@@ -196,7 +205,11 @@ TEST_F(StoreCommands, AnOutdatedCopyOfTheLedgerIsRefusedUntilItsOwnStoreHasMende
   for (const char* copy : {"second", "third"}) fs::copy(in("first"), in(copy));
   operate({"positions", "erase", "student1", "--issuer", "none", "--ledger", in("first")});
   EXPECT_THAT(restore("monday", "second").errors, outdated);
-  operate({"positions", "erase", "student2", "--issuer", "none", "--ledger", in("second")});
+  const Outcome erased = convoy({"positions", "--config", cluster_.config_file(), "erase",
+                                 "student2", "--issuer", "none", "--ledger", in("second")});
+  EXPECT_EQ(erased.exit_code, 2);
+  EXPECT_THAT(erased.output, ::testing::HasSubstr("erased 1 position"));
+  EXPECT_THAT(erased.errors, outdated);
   for (const char* copy : {"first", "second"})
     EXPECT_THAT(restore("monday", copy).errors, outdated);
   operate({"positions", "backup", in("tuesday"), "--ledger", in("second")});
@@ -308,12 +321,7 @@ TEST_F(StoreCommands, WithNoNoteOfTheLedgerARestoreShowsItsDateAndAwaitsTheOpera
   for (const std::string& name : cluster_.probe().names("store")) destroy(name);
   cluster_.begin_new_store();
   cluster_.start_all();
-  const auto forgotten = net::fetch_blocking(
-      {.method = "POST",
-       .url = "http://" + cluster_.config().cluster.etcd[0] + "/v3/kv/deleterange",
-       .body = R"({"key": "L2NvbnZveS92MS9sZWRnZXIv", "range_end": "L2NvbnZveS92MS9sZWRnZXIw"})",
-       .timeout = 60s});  // All of /convoy/v1/ledger/, in base 64.
-  ASSERT_THAT(forgotten.response.value().body, ::testing::HasSubstr("deleted"));
+  forget_notes();
 
   const auto refused = convoy({"positions", "--config", cluster_.config_file(), "restore", backup});
   EXPECT_EQ(refused.exit_code, 2);
@@ -323,7 +331,34 @@ TEST_F(StoreCommands, WithNoNoteOfTheLedgerARestoreShowsItsDateAndAwaitsTheOpera
   EXPECT_EQ(resume(positions_), positions_);
 }
 
+class FirstNote : public StoreCommands,
+                  public ::testing::WithParamInterface<std::vector<std::string>> {};
+
+TEST_P(FirstNote, IsOfALedgerThatHasAllThatTheStoreHas) {
+  const std::filesystem::path ledger = store::ledger_path(cluster_.config());
+  const std::string backup = folder_.path() / "backup";
+  operate({"positions", "backup", backup});
+  std::filesystem::copy(ledger, folder_.path() / "copy");
+  operate({"positions", "erase", "student1", "--issuer", "none"});
+  std::filesystem::rename(folder_.path() / "copy", ledger);
+  forget_notes();
+  operate(GetParam());
+
+  for (const std::string& name : cluster_.probe().names("store")) destroy(name);
+  cluster_.begin_new_store();
+  cluster_.start_all();
+  operate({"positions", "restore", backup});
+  positions_["student1"] = 0;
+  EXPECT_EQ(resume(positions_), positions_);
+}
+
+INSTANTIATE_TEST_SUITE_P(StoreCommands, FirstNote,
+                         ::testing::Values(std::vector<std::string>{"sign-out", "bob"},
+                                           std::vector<std::string>{"positions", "erase", "bob",
+                                                                    "--issuer", "none"}));
+
 TEST_F(StoreCommands, ARestoreThatAsksAboutClocksShutsEarlierLinksAllTheSame) {
+  operate({"links", "--refuse-until", "none"});
   operate({"positions", "erase", "17"});
   const std::string backup = write_unmarked_backup(store::epoch_now() + 24h / 1us);
   const auto asked = convoy(
@@ -450,6 +485,19 @@ TEST_F(StoreCommands, ABackupWithNoIssuerStaysApartFromThePlatformThatANewStoreM
     cluster_.start(edge);
   }
   EXPECT_EQ(resume(no_place), (Positions{{"17", 1111}}));
+}
+
+TEST_F(StoreCommands, NoStoreIsFoundedWhileTheClocksDisagreeByDays) {
+  if (CONVOY_SANITIZED) GTEST_SKIP() << "a sanitizer must be the first library to be loaded";
+  const std::vector<std::string> stores = nodes_with_role(cluster_.config(), "store");
+  for (const std::string& name : stores) destroy(name);
+  cluster_.launch(stores);
+  launcher_ = {"env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "faketime", "-m", "-f", "-60d"};
+  const auto refused = convoy({"positions", "--config", cluster_.config_file(), "found"});
+  EXPECT_EQ(refused.exit_code, 2);
+  EXPECT_THAT(refused.errors, ::testing::HasSubstr("by more than a day"));
+  launcher_.clear();
+  operate({"positions", "found"});
 }
 
 TEST_F(StoreCommands, AnErasureBeforeAnyEdgeHasStartedStaysWithItsOwnPlatform) {

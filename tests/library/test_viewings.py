@@ -221,6 +221,32 @@ class InAFolder(unittest.TestCase):
         self.cluster.run("positions", "erase", "bea")
         self.cluster.run("lectures", "restored")
 
+    def test_a_restore_trusts_no_ledger_for_the_lack_of_a_note(self) -> None:
+        ledger = self.folder / "cluster/erasures.ledger"
+
+        def lose(*folders: str) -> None:
+            self.cluster.stop()
+            for folder in [path for pattern in folders for path in (self.folder / "cluster").glob(pattern)]:
+                shutil.rmtree(folder)
+
+        def fails_with(words: str) -> None:
+            told = self.cluster.run("lectures", "restored", check=False)
+            self.assertEqual((told.returncode, words in told.stderr), (1, True), told.stderr)
+
+        self.cluster.run("positions", "backup", str(self.folder / "monday"))
+        earlier = ledger.read_text()
+        self.cluster.run("positions", "erase", "ada")
+        lose("data/etcd-*")
+        ledger.write_text(earlier)
+        self.cluster.start()
+        fails_with("missing or outdated")
+
+        lose("data/store-*")
+        (self.folder / "cluster/store-is-new").touch()
+        self.cluster.start()
+        self.cluster.run("positions", "backup", str(self.folder / "tuesday"))
+        fails_with("one of its stores is gone")
+
     def test_support_sees_who_had_no_frame_until_they_are_erased(self) -> None:
         watching = self.replay([(0, "ada", "play", 0)], 300)
         self.addCleanup(watching.kill)

@@ -34,6 +34,7 @@ struct TokenKeyFile::Shared {
   PlatformKeys platform;
   std::string seal_secret = crypto::random_bytes(32);
   SignOuts sign_outs;
+  std::set<std::uint64_t> spent_links;
   std::uint64_t revision = 0;
   Time next_read{};
   std::string last_error;
@@ -93,6 +94,16 @@ void TokenKeyFile::note_sign_outs(SignOuts sign_outs) const {
   ++shared_->revision;
 }
 
+void TokenKeyFile::note_spent_links(std::set<std::uint64_t> links) const {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->spent_links = std::move(links);
+}
+
+bool TokenKeyFile::is_spent(std::string_view bare) const {
+  const std::scoped_lock lock(shared_->mutex);
+  return !shared_->spent_links.empty() && shared_->spent_links.contains(name_of_link(bare));
+}
+
 std::optional<TokenFault> TokenKeyFile::withdrawal(const Proof& proof) const {
   const Shared& shared = *shared_;
   const std::scoped_lock lock(shared_->mutex);
@@ -127,7 +138,7 @@ TokenVerdict TokenKeyFile::judge(std::string_view token, bool as_link) const {
     const std::optional<TokenFault> withdrawn = withdrawal(grant->proof);
     if (has_seal && !crypto::equal_secrets(seal(bare), token)) {
       verdict = fault::kMalformed;
-    } else if (has_seal && as_link) {
+    } else if (has_seal ? as_link : !is_link && is_spent(bare)) {
       verdict = fault::kUsedLink;
     } else if (as_link && (!is_link || grant->proof.issued_us == 0)) {
       verdict = fault::kNotALink;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "adapters/auth/tokens.h"
 #include "base/core/time.h"
@@ -29,6 +30,8 @@ class TokenKeyFile {
   std::string seal(std::string_view token) const;
   // From now on these are refused. `sign_outs` replaces the last.
   void note_sign_outs(SignOuts sign_outs) const;
+  // These are refused without a seal, though they do not say that they are links.
+  void note_spent_links(std::set<std::uint64_t> links) const;
   // Why a grant that was given no longer holds. Its expiry is no reason.
   std::optional<TokenFault> withdrawal(const Proof& proof) const;
   // Rises whenever a key or a student's sign-ins may have been withdrawn.
@@ -50,6 +53,7 @@ class TokenKeyFile {
  private:
   struct Shared;
   TokenVerdict judge(std::string_view token, bool as_link) const;
+  bool is_spent(std::string_view bare) const;
 
   std::shared_ptr<Shared> shared_;
 };

@@ -6,8 +6,10 @@
 #include <random>
 
 #include "app/cli/config_option.h"
+#include "app/commands/link_cut_off.h"
 #include "roles/store/founding.h"
 #include "roles/store/layout_change.h"
+#include "roles/store/spent_links.h"
 #include "roles/store/status_report.h"
 
 namespace convoy::store {
@@ -26,18 +28,50 @@ Session::Command show_status(Session& session, bool json) {
   co_return "";
 }
 
-std::string found_new(Console& console) {
-  std::random_device device;
-  return console.run(
-      found_store(console.session(), std::uniform_int_distribution<std::uint64_t>(1)(device)));
+// A new store has nothing else to go by, and would take today's places for expired.
+Task<> require_right_clocks(Session& session) {
+  Caller::Replies replies;
+  session.set_activity("waiting for every node of store.shards to answer");
+  for (Duration wait = 0s; replies.size() < session.seeds().size(); wait = 50ms) {
+    co_await session.pause(wait);
+    replies = co_await session.survey();
+    if (session.layout().known()) co_return;  // That is refused anyway.
+  }
+  const Duration here(epoch_now());
+  const auto is_off = [&](const auto& reply) {
+    return std::chrono::abs(Duration(reply.second.status().clock()) - here) > 24h;
+  };
+  if (std::ranges::count_if(replies, is_off) * 2 <= std::ssize(replies)) co_return;
+  throw std::runtime_error(fmt::format(
+      "no store is founded, as the clocks of most replicas, such as {}, differ from this machine's "
+      "by more than a day. Put them right first",
+      std::ranges::find_if(replies, is_off)->first));
 }
 
-std::string carry_out(Console& console, const LayoutChange& change) {
-  return console.run(change_layout(console.session(), change, std::random_device()()));
+std::string found_new(Console& console, const Config& config) {
+  const auto job = [&session = console.session()]() -> Session::Command {
+    co_await require_right_clocks(session);
+    std::random_device device;
+    const std::string report =
+        co_await found_store(session, std::uniform_int_distribution<std::uint64_t>(1)(device));
+    co_return report;
+  };
+  std::string report = console.run(job());
+  refuse_existing_links(config, report);
+  Console next(config);
+  next.run(list_spent_links(next.session()));
+  return report;
 }
 
-std::string reshape(Console& console, const LayoutChange& change) {
-  const std::string message = carry_out(console, change);
+std::string carry_out(Console& console, const Config& config, const LayoutChange& change) {
+  std::string report =
+      console.run(change_layout(console.session(), change, std::random_device()()));
+  if (accepts_loss(change)) refuse_existing_links(config, report);
+  return report;
+}
+
+std::string reshape(Console& console, const Config& config, const LayoutChange& change) {
+  const std::string message = carry_out(console, config, change);
   std::vector<std::string> shards;
   for (const Shard& shard : console.session().layout().shards) {
     shards.push_back(fmt::format(R"(["{}"])", fmt::join(addresses_of(shard), R"(", ")")));
@@ -89,14 +123,14 @@ LayoutAction add_layout_commands(CLI::App& app) {
   }
   app.add_subcommand("accept-loss", "Let a shard that has lost most of its disks serve again");
 
-  return [=](Console& console) {
+  return [=](Console& console, const Config& config) {
     console.session().ignores_zones = options->ignore_zones;
     return *status    ? console.run(show_status(console.session(), options->json))
-           : *found   ? found_new(console)
-           : *replace ? reshape(console, options->replacement)
-           : *grow    ? reshape(console, options->growth)
-           : *add     ? reshape(console, options->shard)
-                      : carry_out(console, AcceptLoss());
+           : *found   ? found_new(console, config)
+           : *replace ? reshape(console, config, options->replacement)
+           : *grow    ? reshape(console, config, options->growth)
+           : *add     ? reshape(console, config, options->shard)
+                      : carry_out(console, config, AcceptLoss());
   };
 }
 

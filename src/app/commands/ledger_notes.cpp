@@ -103,8 +103,7 @@ class Notes {
   std::uint64_t next_ = 0;
 };
 
-Marks marks_in_store(const Config& config) {
-  Console console(config);
+Findings read_store(Console& console) {
   Findings found;
   const auto take = [&](const std::string& entries) {
     for (const Entry& entry : unpack_trusted(entries)) found.add(entry);
@@ -117,7 +116,27 @@ Marks marks_in_store(const Config& config) {
     co_return "";
   };
   console.run(read());
+  return found;
+}
+
+Marks marks_in_store(const Config& config) {
+  Console console(config);
+  const Findings found = read_store(console);
   return marks_of(found.sign_outs, found.erasures);
+}
+
+void add_what_store_has(const Config& config, const std::filesystem::path& path) {
+  Console console(config);
+  Ledger ledger = open_ledger(path);
+  const auto scan = [&session = console.session(), &ledger]() -> Session::Command {
+    co_await session.find_layout();
+    const Scan found = co_await scan_store(session, ledger, [](const std::string&) {});
+    if (!found.trouble.empty()) throw std::runtime_error(found.trouble);
+    if (!ledger.covers(session.layout().store, found.ledger_since))
+      throw std::runtime_error(ledger.name() + " is not the store's ledger");
+    co_return "";
+  };
+  console.run(scan());
 }
 
 [[noreturn]] void refuse_unchecked(const Ledger& ledger, std::string_view why) {
@@ -151,13 +170,16 @@ std::vector<Notes::OfStore> noted_since(const Config& config, const Ledger& ledg
 }  // namespace
 
 bool note_ledger(const Config& config, const std::filesystem::path& path, std::uint64_t store,
-                 bool replaces_lost) {
+                 LedgerState state) {
   if (config.cluster.etcd.empty()) return true;
   // First, or another command's erasure meanwhile would make the ledger look outdated.
   Notes notes(config);
+  const auto noted = notes.find(store);
+  if (noted == notes.stores.end() && state == LedgerState::kUnchecked)
+    add_what_store_has(config, path);
   const Ledger ledger = open_ledger(path);
   const Marks held = marks_of(ledger);
-  const auto noted = notes.find(store);
+  const bool replaces_lost = state == LedgerState::kReplacesLost;
   if (replaces_lost || noted == notes.stores.end()) {
     notes.add(store, replaces_lost, held);
     return true;
@@ -165,6 +187,14 @@ bool note_ledger(const Config& config, const std::filesystem::path& path, std::u
   if (Marks news = news_in(ledger, noted->second); !news.empty())
     notes.add(store, false, std::move(news));
   return lacking_in(held, noted->second).empty();
+}
+
+void note_current_ledger(const Config& config, const std::filesystem::path& path,
+                         std::uint64_t store, LedgerState state) {
+  if (note_ledger(config, path, store, state)) return;
+  throw std::runtime_error(fmt::format(
+      "{} is an outdated copy. Put the latest there, or let `convoy positions backup` mend it",
+      weakly_canonical(path).string()));
 }
 
 void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up) {
@@ -183,10 +213,34 @@ void require_current_ledger(const Config& config, const Ledger& ledger, std::uin
   }
 }
 
-bool lacks_what_is_noted(const Config& config, const Ledger& ledger) {
-  if (config.cluster.etcd.empty()) return false;
-  const Notes notes(config);
-  return !notes.stores.empty() && !lacking_in(marks_of(ledger), notes.stores.back().second).empty();
+void require_erasures_since(const Config& config, const Ledger& ledger, WallTime time) {
+  std::map<std::uint64_t, Marks> noted;
+  if (!config.cluster.etcd.empty()) {
+    const Notes notes(config);
+    noted.insert(notes.stores.begin(), notes.stores.end());
+  }
+  Console console(config);
+  const Findings found = read_store(console);
+  const Marks held = marks_of(ledger);
+  const auto any_since = [&](const auto& lacking) {
+    return std::ranges::any_of(lacking, [&](const auto& one) { return one.second >= time; });
+  };
+  if (any_since(ledger.missing_of(found.for_ledger, found.first_issuer)) ||
+      std::ranges::any_of(noted,
+                          [&](const auto& of) { return any_since(lacking_in(held, of.second)); })) {
+    throw std::runtime_error(fmt::format(
+        "the ledger {} is missing or outdated. Run this where the latest is. If that is lost, "
+        "`convoy positions backup` mends it, or says how to",
+        ledger.name()));
+  }
+  for (const std::uint64_t store : ledger.stores_since(time)) {
+    if (store == console.session().layout().store || noted.contains(store)) continue;
+    throw std::runtime_error(fmt::format(
+        "the ledger cannot be told from an older copy, as one of its stores is gone, and etcd has "
+        "no note of it. {}. If it is the latest, nothing is left to do. If the library's backup is "
+        "later than that store's loss, give its time with --backup-time",
+        ledger.describe_last_line()));
+  }
 }
 
 }  // namespace convoy::store

@@ -41,8 +41,14 @@ Session::Command show_cut_off(Session& session) {
 }
 
 Session::Command change_cut_off(Session& session, std::optional<WallTime> time) {
+  const WallTime before = co_await find_link_cut_off(session);
   const WallTime cut_off = co_await set_link_cut_off(session, time);
-  co_return describe(cut_off);
+  // A platform gives `iat` in whole seconds, so its links of this second are refused too.
+  if (!time) co_await session.pause(1s - Duration(cut_off) % 1s);
+  if (cut_off >= before) co_return describe(cut_off);
+  co_return describe(cut_off) +
+      "\nThat is earlier than before, so a link that was used before the store lost its data may "
+      "open once more.";
 }
 
 Command::Action define(CLI::App& app) {
@@ -62,15 +68,13 @@ const Command command("links", "Show or change the time up to which links are re
 
 }  // namespace
 
-void refuse_links_after_restore(const Config& config, std::optional<std::uint64_t> source) try {
-  if (source == find_layout(config).store) return;
+void refuse_existing_links(const Config& config, std::string_view done) try {
   Console console(config);
   std::cerr << console.run(change_cut_off(console.session(), std::nullopt)) << '\n';
 } catch (const std::exception& error) {
   throw std::runtime_error(
-      fmt::format("the positions are restored, but used links may open again, as {}. Run `convoy "
-                  "links --refuse-until now`",
-                  error.what()));
+      fmt::format("{}, but used links may open again, as {}. Run `convoy links --refuse-until now`",
+                  done, error.what()));
 }
 
 }  // namespace convoy::store

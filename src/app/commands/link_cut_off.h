@@ -1,14 +1,13 @@
 #pragma once
 
-#include <optional>
-#include <string>
+#include <string_view>
 
 #include "base/config/config.h"
 
 namespace convoy::store {
 
-// After a restore. A store that is not the backup's source cannot know which links were used since
-// the backup, so it refuses all that exist. Prints the time up to which it does.
-void refuse_links_after_restore(const Config& config, std::optional<std::uint64_t> source);
+// A store that is new, or has lost disks, cannot know which links were used, so it refuses all that
+// exist. Prints the time up to which it does. If it fails, its message begins with `done`.
+void refuse_existing_links(const Config& config, std::string_view done);
 
 }  // namespace convoy::store

@@ -20,6 +20,7 @@
 #include "roles/store/format_gate.h"
 #include "roles/store/restore.h"
 #include "roles/store/sign_in_records.h"
+#include "roles/store/spent_links.h"
 #include "roles/store/student_data.h"
 
 namespace convoy::store {
@@ -120,7 +121,8 @@ std::string erase_data(Console& console, const Config& config, const std::string
       console.run(erase_student(console.session(), student, ledger, options.lost));
   std::optional<std::runtime_error> unnoted;
   try {
-    note_ledger(config, options.path, console.session().layout().store, replaces_lost);
+    note_current_ledger(config, options.path, console.session().layout().store,
+                        replaces_lost ? LedgerState::kReplacesLost : LedgerState::kUnchecked);
   } catch (const std::exception& error) {
     unnoted.emplace(error.what());
   }
@@ -142,7 +144,7 @@ std::string erase_data(Console& console, const Config& config, const std::string
 // Empty if nothing is wrong with it.
 std::string note_for_backup(const Config& config, const std::filesystem::path& ledger,
                             std::uint64_t store) try {
-  if (note_ledger(config, ledger, store)) return {};
+  if (note_ledger(config, ledger, store, LedgerState::kHasWhatStoreHas)) return {};
   return fmt::format(
       "{} is an outdated copy, and the store could not give it all that it lacks. Put the latest "
       "there, or erase and sign out those students again. Failing that, move it away, and begin "
@@ -246,9 +248,23 @@ std::string restore(Console& console, const Config& config, const std::string& p
   };
   std::string message = console.run(job());
   // The operator may answer the question without another restore.
-  refuse_links_after_restore(config, source);
+  if (source != console.session().layout().store)
+    refuse_existing_links(config, "the positions are restored");
   if (asks) throw std::runtime_error(message);
   return message;
+}
+
+std::string finish_upgrade(Console& console, const Config& config, bool ignore_silent) {
+  // The edges need not wait for the rest.
+  std::cout << console.run(raise_format(console.session(), ignore_silent)) << '\n' << std::flush;
+  try {
+    Console next(config);
+    return next.run(list_spent_links(next.session()));
+  } catch (const std::exception& error) {
+    throw std::runtime_error(
+        fmt::format("links that were spent under 0.6.0 pass for tokens, as it {}. Run this again",
+                    error.what()));
+  }
 }
 
 Command::Action define(CLI::App& app) {
@@ -303,7 +319,8 @@ Command::Action define(CLI::App& app) {
   put_back->add_flag("--without-ledger", options->ledger.lost,
                      "Go on although students who were erased after the backup may come back");
   put_back->add_flag("--trust-clocks", options->ledger.trust_clocks,
-                     "Let times say whether a student saved before or after their erasure");
+                     "Let times say whether a student saved before or after their erasure, and "
+                     "whether the whole backup has expired");
   auto* raise = app.add_subcommand(
       "raise-format",
       "Let the store serve again once every replica has been upgraded. It is final");
@@ -325,8 +342,8 @@ Command::Action define(CLI::App& app) {
         : *erase    ? erase_data(console, config, options->issuer, student, options->ledger)
         : *backup   ? back_up(config, options->file, options->keep, options->ledger)
         : *put_back ? restore(console, config, options->file, options->issuer, options->ledger)
-        : *raise    ? console.run(raise_format(console.session(), options->ignore_silent))
-                    : reshape(console);
+        : *raise    ? finish_upgrade(console, config, options->ignore_silent)
+                    : reshape(console, config);
     if (!message.empty()) std::cout << message << '\n';
     if (options->ledger.trouble.empty()) return 0;
     std::cerr << "convoy: the backup is whole, but its ledger of erasures cannot be used: "

@@ -44,7 +44,7 @@ Command::Action define(CLI::App& app) {
         console.run(sign_out_for_good(console.session(), auth::name_of_student(*student), ledger));
     std::cerr << to_do;
     try {
-      if (to_do.empty()) note_ledger(settings, ledger, console.session().layout().store);
+      if (to_do.empty()) note_current_ledger(settings, ledger, console.session().layout().store);
     } catch (const std::exception& error) {
       fail_after("The student is signed out.", "an older copy of the ledger could undo that",
                  error);

@@ -146,12 +146,7 @@ std::string erase_viewings_again(const Config& config, WallTime backup_made) {
     ask(config, question);
   }
   const store::Ledger ledger = store::open_ledger(path);
-  if (store::lacks_what_is_noted(config, ledger)) {
-    throw std::runtime_error(fmt::format(
-        "the ledger {} is missing or outdated. Run this where the latest is. If that is lost, "
-        "`convoy positions backup` says how to mend it",
-        path.string()));
-  }
+  store::require_erasures_since(config, ledger, backup_made);
   store::Erasures lacking = erased.lacking_of(ledger);
   std::erase_if(lacking, [&](const auto& erasure) { return erasure.second < backup_made; });
   if (lacking.empty()) return "Figures and summaries have nothing of any erased student.\n";

@@ -9,6 +9,11 @@
 #include "base/core/file.h"
 
 namespace convoy::node {
+namespace {
+
+std::filesystem::path draft_of(std::filesystem::path path) { return path += ".new"; }
+
+}  // namespace
 
 MemberMemory MemoryFile::read() const {
   try {
@@ -23,13 +28,26 @@ MemberMemory MemoryFile::read() const {
   return {};
 }
 
+KeptFile::KeptFile(const std::filesystem::path& folder, const char* name, const char* what)
+    : path_(folder.empty() ? folder : folder / name), what_(what) {
+  namespace fs = std::filesystem;
+  if (path_.empty()) return;
+  // Up to 0.6.0 they were open to others. A draft that a crash left would pass that on.
+  for (const fs::path& path : {path_, draft_of(path_)}) {
+    std::error_code error;
+    fs::permissions(path, fs::perms::others_all, fs::perm_options::remove, error);
+    if (error && error != std::errc::no_such_file_or_directory)
+      spdlog::warn("other users may be able to read {}: {}", path.string(), error.message());
+  }
+}
+
 std::optional<std::string> KeptFile::read() const {
   return std::filesystem::exists(path_) ? std::optional(read_file(path_)) : std::nullopt;
 }
 
 void KeptFile::write(std::string bytes) {
   post([this, bytes = std::move(bytes)] {
-    const std::filesystem::path draft = path_.string() + ".new";
+    const std::filesystem::path draft = draft_of(path_);
     File file(draft, O_WRONLY | O_CREAT | O_TRUNC);
     file.append(bytes);
     file.sync();

@@ -14,8 +14,7 @@ namespace convoy::node {
 class KeptFile {
  public:
   // `what` is for the log.
-  KeptFile(const std::filesystem::path& folder, const char* name, const char* what)
-      : path_(folder.empty() ? folder : folder / name), what_(what) {}
+  KeptFile(const std::filesystem::path& folder, const char* name, const char* what);
   ~KeptFile() { writer_.join(); }
 
   // Throws if it is there and cannot be read.

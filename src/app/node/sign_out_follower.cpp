@@ -14,6 +14,7 @@ SignOutFollower::SignOutFollower(const Context& context, PositionStore& store,
     : tokens_(context.tokens),
       store_(store),
       on_news_(std::move(on_news)),
+      spent_links_(context.addresses.data, tokens_, store),
       file_(context.addresses.data, "sign-outs", "who was signed out") {
   const auth::KeyFolder keys{context.config.keys.folder};
   tokens_.seal_with(
@@ -35,14 +36,17 @@ void SignOutFollower::learn(auth::SignOuts sign_outs) {
 }
 
 void SignOutFollower::catch_up(Time now, std::function<void()> done) {
-  store::share_sign_outs(
-      now, store_, sign_outs_,
-      [this, done = std::move(done)](Time /*now*/, std::optional<auth::SignOuts> all) {
-        store_failed_ = !all;
-        // Answers may overtake each other.
-        if (all) learn(merged(Fact{sign_outs_}, Fact{*std::move(all)}).entries);
-        done();
-      });
+  const auto either_done = [waiting = std::make_shared<int>(2), done = std::move(done)](Time) {
+    if (--*waiting == 0) done();
+  };
+  spent_links_.catch_up(now, either_done);
+  store::share_sign_outs(now, store_, sign_outs_,
+                         [this, either_done](Time then, std::optional<auth::SignOuts> all) {
+                           store_failed_ = !all;
+                           // Answers may overtake each other.
+                           if (all) learn(merged(Fact{sign_outs_}, Fact{*std::move(all)}).entries);
+                           either_done(then);
+                         });
 }
 
 Time SignOutFollower::poll(Time now) {

@@ -2,11 +2,13 @@
 
 #include "app/node/memory_file.h"
 #include "app/node/service.h"
+#include "app/node/spent_link_follower.h"
 #include "roles/store/sign_in_records.h"
 
 namespace convoy::node {
 
-// Lets the node's tokens tell a sign-in, and keeps them supplied with who has been signed out.
+// Lets the node's tokens tell a sign-in, and keeps them supplied with who has been signed out, and
+// which earlier links are spent.
 class SignOutFollower final : public Actor {
  public:
   SignOutFollower(
@@ -24,6 +26,7 @@ class SignOutFollower final : public Actor {
   auth::TokenKeyFile tokens_;
   PositionStore& store_;
   std::function<void()> on_news_;
+  SpentLinkFollower spent_links_;
   KeptFile file_;
   auth::SignOuts sign_outs_;
   bool asking_ = false;

@@ -44,6 +44,12 @@ void refuse_if_unspread(const Planner& run, const Layout& next) {
 
 }  // namespace
 
+bool accepts_loss(const LayoutChange& change) {
+  const auto* replacement = std::get_if<Replacement>(&change);
+  return replacement != nullptr ? replacement->accept_loss
+                                : std::holds_alternative<AcceptLoss>(change);
+}
+
 Session::Command change_layout(Session& session, LayoutChange change, std::uint32_t seed) {
   const Layout& layout = session.layout();
   Planner run{layout};
@@ -52,9 +58,7 @@ Session::Command change_layout(Session& session, LayoutChange change, std::uint3
   if (replacement != nullptr) others = {replacement->joining, replacement->leaving};
   if (const auto* growth = std::get_if<Growth>(&change)) others = growth->joining;
   if (const auto* shard = std::get_if<std::vector<Address>>(&change)) others = *shard;
-  const bool accept_loss = replacement != nullptr ? replacement->accept_loss
-                                                  : std::holds_alternative<AcceptLoss>(change);
-  LayoutVote vote(session.caller(), layout, seed, accept_loss);
+  LayoutVote vote(session.caller(), layout, seed, accepts_loss(change));
   Random random(seed);
   std::set<std::string> steps_seen;
   co_await session.find_layout();

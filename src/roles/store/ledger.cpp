@@ -175,13 +175,28 @@ void Ledger::add_sign_outs(const Fact& sign_outs) {
   write(lines);
 }
 
-void Ledger::add_missing(Erasures erasures, const Naming& naming) {
+Erasures Ledger::missing_of(Erasures erasures, const Naming& naming) const {
   const Erasures known = erasures_under(naming);
   std::erase_if(erasures, [&](const auto& erasure) {
     const auto found = known.find(erasure.first);
     return found != known.end() && day_of_epoch(found->second) >= day_of_epoch(erasure.second);
   });
-  add(erasures, naming);
+  return erasures;
+}
+
+void Ledger::add_missing(Erasures erasures, const Naming& naming) {
+  add(missing_of(std::move(erasures), naming), naming);
+}
+
+std::vector<std::uint64_t> Ledger::stores_since(WallTime time) const {
+  std::map<std::size_t, std::uint64_t> in_order;
+  for (const auto& [store, line] : first_lines_) in_order[line] = store;
+  std::vector<std::uint64_t> stores;
+  for (const auto& [line, store] : in_order) {
+    if (*stores_.at(store).begin() <= time) stores.clear();
+    stores.push_back(store);
+  }
+  return stores;
 }
 
 WallTime Ledger::cover(std::uint64_t store, WallTime stored, WallTime clock) {

@@ -61,6 +61,10 @@ class Ledger {
   const Fact& sign_outs() const { return sign_outs_; }
   std::size_t lines() const { return lines_; }
   Erasures erasures_under(const Naming& naming, const Filter& counts = nullptr) const;
+  // Those of a later day than it has. A store's times may be ahead of the clock.
+  Erasures missing_of(Erasures erasures, const Naming& naming) const;
+  // The one that it served at that time, and those that it took on later.
+  std::vector<std::uint64_t> stores_since(WallTime time) const;
   // How many it has, and the last one's date.
   std::string describe() const;
   // Its date, for an operator who must judge whether this is the latest copy.
@@ -70,7 +74,6 @@ class Ledger {
   void add(const Erasures& erasures, const Naming& naming, std::uint64_t made_now_in = 0);
   // Only those that are later than it has.
   void add_sign_outs(const Fact& sign_outs);
-  // Adds only those of a later day than it has. A store's times may be ahead of the clock.
   void add_missing(Erasures erasures, const Naming& naming);
   // Returns the store's kLedgerOfStore from now on.
   WallTime cover(std::uint64_t store, WallTime stored, WallTime clock);

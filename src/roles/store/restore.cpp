@@ -30,6 +30,7 @@ struct Restorer {
   FirstIssuer source;    // If it renames.
   bool own = false;      // The backup is of this store.
   Forgetting retention;
+  bool has_expired = false;  // The whole backup.
   std::uint64_t restored = 0;
   std::uint64_t kept_below = 0;
   std::uint64_t outranked = 0;
@@ -133,6 +134,7 @@ struct Restorer {
     const Scan found = co_await scan_store(session, ledger, take);
     if (!found.trouble.empty()) throw std::runtime_error(found.trouble);
     const Day first_day = found.first_day_kept;
+    has_expired = backup.began != 0 && day_of_epoch(backup.began) < first_day;
     retention.set_expiry(
         {first_day, first_day, static_cast<Day>(day_of_epoch(session.clock(session.now, {})))});
     Erasures wanted = ledger.erasures_under(naming);
@@ -222,7 +224,10 @@ struct Restorer {
     PositionKey key = decode_key(entry.key);
     if (key.lecture >= kErasures || key == kLedgerOfStore || is_about_first_issuer(key.student))
       return {};
-    if (decode_fact(entry.value)) return write_entry(session, entry);
+    if (std::optional<Fact> fact = decode_fact(entry.value)) {
+      return key == key_of_cut_offs() ? restore_link_cut_off(session, *std::move(fact))
+                                      : write_entry(session, entry);
+    }
     // An earlier release's backup may hold what a lagging replica had yet to erase.
     std::optional<PositionRecord> record =
         decode_value(backup.forgetting.kept(entry.key, entry.value));
@@ -372,6 +377,12 @@ Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
     co_await std::exchange(page, for_each_entry(session, std::move(*entries), step));
   }
   co_await page;
+  if (job.has_expired && !consent.trust_clocks) {
+    throw OnlyClocksCanTell(fmt::format(
+        "{}\nbut by the replicas' clocks the backup is {} days old, so all of it has expired. Put "
+        "them right and run this again, or pass --trust-clocks if they are",
+        job.report(), day_of_epoch(job.began) - day_of_epoch(backup.began)));
+  }
   if (job.undecided.empty()) co_return job.report();
   throw OnlyClocksCanTell(fmt::format(
       "{}\nbut only the clocks can tell whether these students saved before or after their "

@@ -28,14 +28,15 @@ struct RestoreConsent {
   bool trust_clocks = false;    // Times may say whether a save came before an erasure.
 };
 
-// All the rest is restored. It names the students.
+// All the rest is restored. It says what is in doubt.
 struct OnlyClocksCanTell : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
 // Writes a backup's positions into a store of any layout, beside those that are there.
 // docs/backups.md gives the rules. `next` gives checked, packed entries, or nothing at the end.
-// Where only times could decide about an erasure, it throws OnlyClocksCanTell.
+// Where only times could decide about an erasure, or expire the whole backup, it throws
+// OnlyClocksCanTell.
 Session::Command restore(Session& session, Ledger& ledger, BackupSummary backup,
                          std::function<std::optional<std::string>()> next, RestoreConsent consent);
 

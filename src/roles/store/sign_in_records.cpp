@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <utility>
 
 namespace convoy::store {
@@ -10,12 +11,12 @@ namespace {
 using Result = PositionStore::Result;
 using enum PositionStore::Urgency;
 
-// A fact only grows, and a cut-off may be moved back. So each is an entry with the next number.
-PositionKey key_of_cut_offs() { return {"\037link cut-offs"}; }
+constexpr std::string_view kLinkPrefix = "\037link ";
 
-std::pair<std::uint64_t, WallTime> latest_cut_off(const Result& held) {
-  if (!held.fact || held.fact->entries.empty()) return {};
-  return *held.fact->entries.rbegin();
+// A fact only grows, and a cut-off may be moved back. So each is an entry with a higher number.
+std::pair<std::uint64_t, WallTime> latest_cut_off(const std::optional<Fact>& orders) {
+  if (!orders || orders->entries.empty()) return {};
+  return *orders->entries.rbegin();
 }
 
 // A day more, for the edges' clocks.
@@ -62,8 +63,18 @@ struct Race {
 }  // namespace
 
 // No student's id has a control character.
-PositionKey key_of_link(std::uint64_t link) { return {fmt::format("\037link {:016x}", link)}; }
+PositionKey key_of_link(std::uint64_t link) {
+  return {fmt::format("{}{:016x}", kLinkPrefix, link)};
+}
+PositionKey key_of_cut_offs() { return {"\037link cut-offs"}; }
 PositionKey key_of_sign_outs() { return {"\037sign-outs"}; }
+
+std::optional<std::uint64_t> link_of(std::string_view student) {
+  std::uint64_t link = 0;
+  if (!student.starts_with(kLinkPrefix)) return std::nullopt;
+  std::from_chars(student.begin() + kLinkPrefix.size(), student.end(), link, 16);
+  return key_of_link(link).student == student ? std::optional(link) : std::nullopt;
+}
 
 void use_link(Time now, PositionStore& store, std::uint64_t link, std::uint64_t expiry_s,
               std::uint64_t attempt, std::function<void(std::optional<bool>)> done) {
@@ -95,7 +106,7 @@ void keep_link_used(Time now, PositionStore& store, std::uint64_t link, std::uin
 void find_link_cut_off(Time now, PositionStore& store,
                        std::function<void(Time, std::optional<WallTime>)> done) {
   store.submit(now, {key_of_cut_offs()}, [done = std::move(done)](Time then, const Result& held) {
-    done(then, held.quorum ? std::optional(latest_cut_off(held).second) : std::nullopt);
+    done(then, held.quorum ? std::optional(latest_cut_off(held.fact).second) : std::nullopt);
   });
 }
 
@@ -103,7 +114,7 @@ Task<WallTime> find_link_cut_off(Session& session) {
   co_await session.find_layout();
   session.set_activity("waiting for a quorum of the shard that has the cut-off for links");
   const Result held = co_await session.ask(key_of_cut_offs());
-  co_return latest_cut_off(held).second;
+  co_return latest_cut_off(held.fact).second;
 }
 
 Task<WallTime> set_link_cut_off(Session& session, std::optional<WallTime> time) {
@@ -112,10 +123,19 @@ Task<WallTime> set_link_cut_off(Session& session, std::optional<WallTime> time) 
   const PositionKey key = key_of_cut_offs();
   const Result held = co_await session.ask(key);
   Fact order;
-  order.entries[latest_cut_off(held).first + 1] = time.value_or(session.clock(session.now, key));
+  const WallTime present = session.clock(session.now, key);
+  // By the clock too, as the shard may have lost orders that an old disk or a backup still has.
+  order.entries[std::max(latest_cut_off(held.fact).first + 1, present)] = time.value_or(present);
   const std::optional<Written> written = std::move(order);
   const Result after = co_await session.ask(key, written);
-  co_return latest_cut_off(after).second;
+  co_return latest_cut_off(after.fact).second;
+}
+
+Task<> restore_link_cut_off(Session& session, Fact orders) {
+  const Result held = co_await session.ask(key_of_cut_offs());
+  if (latest_cut_off(orders).second <= latest_cut_off(held.fact).second) co_return;
+  const std::optional<Written> written = std::move(orders);
+  co_await session.ask(key_of_cut_offs(), written);
 }
 
 void share_sign_outs(Time now, PositionStore& store, SignOuts known,

@@ -13,6 +13,9 @@ namespace convoy::store {
 using SignOuts = std::map<std::uint64_t, std::uint64_t>;
 PositionKey key_of_sign_outs();
 PositionKey key_of_link(std::uint64_t link);
+// Nothing unless that is the student in such a key.
+std::optional<std::uint64_t> link_of(std::string_view student);
+PositionKey key_of_cut_offs();
 
 // True if `attempt`, a random number, wins that link, as exactly one does. It may be repeated.
 // Nothing if that is not yet decided, as without a quorum. The record is kept until the link
@@ -37,6 +40,9 @@ Task<SignOuts> share_sign_outs(Session& session, SignOuts known = {});
 Task<WallTime> find_link_cut_off(Session& session);
 // Without a time it takes the present. Returns the cut-off that then holds.
 Task<WallTime> set_link_cut_off(Session& session, std::optional<WallTime> time);
+// A backup's orders count only if they open no link that the store refuses, whatever the clocks
+// were.
+Task<> restore_link_cut_off(Session& session, Fact orders);
 // It displaces no sign-out that is younger than the longest life of a token.
 Session::Command sign_out(Session& session, std::uint64_t student, Duration longest_life);
 

@@ -326,6 +326,10 @@ TEST_F(RetentionPeriod, ARestoreAndAMovePassOverWhatHasExpired) {
   const auto backup = store.back_up();
   keep_30_days(store.seeds());
   set_day(20'031);
+  const auto asked = store.try_to_restore(backup);
+  EXPECT_FALSE(asked.success) << "the clocks may be fast";
+  EXPECT_THAT(asked.message, ::testing::HasSubstr("31 days old, so all of it has expired"));
+  store.trusts_clocks = true;
   store.restore(backup);
   EXPECT_EQ(store.place(), std::nullopt);
   for (const Address& address : StoreCluster::shard(1)) store.node(address).retention_days = 30;
@@ -410,6 +414,7 @@ TEST_F(SavedAfterExpiry, AnOldDiskAfterAPowerCutDoesNotReviveTheOldPlace) {
 TEST_F(RetentionPeriod, ALongerOneTakesEffectOnceAllThreeHaveRestarted) {
   const auto backup = store.back_up();
   set_day(20'010);
+  store.trusts_clocks = true;
   for (const Day longer : {300, 0}) {
     keep(3, store.seeds());
     store.world.run_for(70min);

@@ -550,6 +550,7 @@ TEST(Restoring, LeavesOutWhatHasExpired) {
   }
   store.lose_her_shard();
   store.set_day(kMonday + 9);
+  store.trusts_clocks = true;
   EXPECT_THAT(store.restore(backup), HasSubstr("2 positions, as they are older"));
   EXPECT_EQ(store.place(), std::nullopt);
 }
