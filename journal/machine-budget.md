@@ -98,3 +98,8 @@ A refusal is not cheap. A run with 14,600 students opened about 49,000 connectio
 
 The director passes every edge's claims to every edge, which at 200 full edges was up to 143 MB/s. Each edge now sends fewer the more edges there are, so it stays under 5 MB/s, and up to 35 edges nothing changes.
 Sending them from edge to edge would take the director out, but would have every edge dial all the others just after a failure. Sending them only to earlier claimants would miss the pass's first holder, who never claims.
+
+## The tests' model of a machine
+
+The model in `machine_budgets_test.cpp` was changed to count handshakes as idle time, as a real machine does with work of a low priority. Nobody else had read that change, so it was taken back: every earlier test has its earlier model, and passes.
+Only `DoNotTakeHandshakesForIdleTime`, which is about just that, asks for the other.

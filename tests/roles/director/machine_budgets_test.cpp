@@ -78,6 +78,8 @@ class Machines {
   double rival = 0;       // Cores of another program's.
   double handshakes = 0;  // Cores, for those who are then refused.
   bool late = false;      // Every viewer is held up.
+  // Handshakes have a low priority, so a real machine counts their time as idle.
+  bool greets_in_idle_time = false;
   double refused = 0;
   double busiest = 0;
 
@@ -112,14 +114,15 @@ class Machines {
       const double load = cores_for_viewers(edge.machine);
       NodeLoad report{.used = static_cast<std::uint32_t>(edge.viewers), .room = 1'000'000};
       report.resources.front() = {100, kListPrice};
-      // Handshakes have a low priority, so their time counts as idle.
+      const double seen = greets_in_idle_time ? 0 : 1;
       report.use = {edge.machine, kCores, edge.viewers * price * (0.5 + steering),
-                    std::max(kCores - cores_in_use(edge.machine), 0.0)};
+                    std::max(kCores - cores_in_use(edge.machine) - seen * handshakes, 0.0)};
       report.use.greeting = edge.starts * kHandshake + handshakes / running();
       report.use.ran += report.use.greeting + edge.starts * kStart;
       for (const auto& [other, neighbour] : edges) {
         if (neighbour.runs && neighbour.machine == edge.machine)
-          report.use.idle = std::max(report.use.idle - neighbour.starts * kStart, 0.0);
+          report.use.idle =
+              std::max(report.use.idle - neighbour.starts * (seen * kHandshake + kStart), 0.0);
       }
       report.steering = steering / (0.5 + steering);
       report.held_up = late ? report.used : 0;
@@ -164,6 +167,7 @@ TEST(MachineBudgets, DoNotTakeHandshakesForIdleTime) {
   Machines one(1, 8);
   one.players = 0.65;
   one.handshakes = 6;
+  one.greets_in_idle_time = true;
   one.run(240, 830);
   EXPECT_NEAR(one.busiest + one.handshakes / kCores, 0.85, 0.03);
 }
