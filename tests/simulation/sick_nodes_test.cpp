@@ -206,6 +206,24 @@ TEST_F(SickNodes, NorDoesAClassThatIsMostOfOneEdgesViewers) {
   EXPECT_THAT(simulation.broken_promises(newcomers), IsEmpty());
 }
 
+TEST(AnEdgeThatStalls, CountsItsFramesAsLateHoweverLongItStood) {
+  for (const Duration stall : {280ms, 600ms}) {
+    Shape shape{.edges = 1, .slots = 400};
+    shape.edge.planner.max_lead = 0s;
+    Simulation simulation(kSeed, shape);
+    Returners{.groups = 100, .to = 5s, .back = 30s, .timeshift = 0s}.add_to(simulation);
+    simulation.run_until(10s);
+    EdgeNode& edge = simulation.cluster().busiest_edge();
+    ASSERT_EQ(edge->edge.stats().late_frames, 0);
+    edge.host().freeze();
+    simulation.run_until(10s + stall);
+    edge.host().wake();
+    simulation.run_until(12s);
+    EXPECT_GE(edge->edge.stats().late_frames, 100) << stall / 1ms;
+    EXPECT_EQ(edge->edge.stats().starved_frames, 0);
+  }
+}
+
 // Its turns are long because it has too much to do, which draining it would only pass on.
 TEST(BusyNodes, AreNotSick) {
   Simulation simulation(kSeed, {.slots = 400, .gauges = true});

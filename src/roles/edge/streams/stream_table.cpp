@@ -252,13 +252,10 @@ void StreamTable::schedule_release(SharedStream& stream) {
 void StreamTable::release_due(Time now) {
   while (gather_due(now)) {
     for (SharedStream* stream : due_) {
-      Time due = stream->next_due();
+      const Time due = stream->next_due();
       if (due < now - promise::kCoveredDelay)
         stream->upkeep_.held_up_until = now + promise::kRateWindow;
-      if (due < now - kLongestCatchUp) {
-        slip(now, *stream);
-        due = stream->next_due();
-      }
+      if (due < now - kLongestCatchUp) slip(now, *stream);
       release(now, *stream, due);
       schedule_release(*stream);
     }
