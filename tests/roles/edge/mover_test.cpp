@@ -56,6 +56,12 @@ TEST(Mover, PacesACrowdedEdgeAndADrain) {
   EXPECT_NEAR(offered_in(60s, {.draining = true}), 30'000, 500);
 }
 
+// It is named within 10 s, and has 20 s to be rid of them.
+TEST(Mover, OffersASickEdgesViewersWithinSixSecondsHoweverManyTheyAre) {
+  EXPECT_NEAR(offered_in(6s, {.draining = true, .sick = 9000}), 9000, kOldClass.viewers);
+  EXPECT_EQ(offered_in(6s, {.draining = true, .sick = 100}), offered_in(6s, {.draining = true}));
+}
+
 TEST(Mover, MovesAStreamASecondTimeOnlyToDrain) {
   const Mover::Candidate moved{.viewers = 5, .age = 1min, .moved_here = true};
   Mover mover;

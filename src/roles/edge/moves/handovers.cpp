@@ -23,9 +23,10 @@ Time Handovers::poll(Time now, bool held_back) {
   if (now < next_round_) return next_round_;
   settle_offers(now);
   Mover::Orders orders{directory_.draining(), directory_.stranded(), directory_.surplus()};
-  if (directory_.severed()) {
-    orders.stranded = false;
-    for (const auto& [id, stream] : table_.streams()) orders.severed += stream.members().size();
+  if (directory_.severed()) orders.stranded = false;
+  if (directory_.severed() || directory_.taken_out()) {
+    std::size_t& viewers = directory_.severed() ? orders.severed : orders.sick;
+    for (const auto& [id, stream] : table_.streams()) viewers += stream.members().size();
   }
   mover_.begin_round(now, orders);
   find_strays(now);

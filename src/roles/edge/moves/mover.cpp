@@ -8,6 +8,9 @@ namespace {
 // Each move costs the other edge a handshake, and both edges a slot until the switch.
 constexpr std::size_t kDrainedPerSecond = 500;
 constexpr std::size_t kMovedPerSecond = 100;
+// A sick edge is named within 10 s. Its offers, and a second for any that its stalls spoil, must
+// have been taken up after 20.
+constexpr Duration kSickDrain = 10s - 2 * Mover::kOfferLife;
 // By then the map shows a crash or a herd that put a stream where it is.
 constexpr Duration kYoungestToMove = 3s;
 // A move saves one stream at most, which is not worth more handshakes than this.
@@ -24,6 +27,7 @@ void Mover::begin_round(Time now, const Orders& orders) {
   orders_ = orders;
   if (most_severed_ == 0) severed_at_ = now;
   most_severed_ = orders.severed > 0 ? std::max(most_severed_, orders.severed) : 0;
+  most_sick_ = orders.sick > 0 ? std::max(most_sick_, orders.sick) : 0;
   // The director's figure still counts those who are on offer.
   if (now < surplus_known_from_) orders_.surplus = left;
 }
@@ -54,8 +58,8 @@ bool Mover::awaits_turn(std::uint64_t hash) const {
 
 Duration Mover::time_to_offer(std::size_t viewers) const {
   const std::size_t rate = std::max<std::size_t>(
-      orders_.draining || orders_.severed > 0 ? kDrainedPerSecond : kMovedPerSecond,
-      most_severed_ * 1s / (2 * kOfferLife));
+      {orders_.draining || orders_.severed > 0 ? kDrainedPerSecond : kMovedPerSecond,
+       most_severed_ * 1s / (2 * kOfferLife), most_sick_ * 1s / kSickDrain});
   return from_seconds(static_cast<double>(viewers) / static_cast<double>(rate));
 }
 

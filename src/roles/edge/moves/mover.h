@@ -23,6 +23,8 @@ class Mover {
     // The viewers of a severed edge. A whole zone's leave together, so each edge spreads its offers
     // over the life of two, in short rounds.
     std::size_t severed = 0;
+    // The viewers of an edge that drains because it is sick. They lose the rate until they leave.
+    std::size_t sick = 0;
   };
   struct Candidate {
     std::size_t viewers = 0;
@@ -51,6 +53,7 @@ class Mover {
   Time round_;
   Orders orders_;  // With what is left of the surplus.
   std::size_t most_severed_ = 0;
+  std::size_t most_sick_ = 0;
   Time severed_at_;
   Duration newest_{};
   Time surplus_known_from_;
