@@ -52,11 +52,22 @@ struct Restorer {
     };
   }
 
-  // By the order of the ledger's lines, which no clock changes. 0 if that shows none.
-  WallTime erased_after_backup(const StudentId& student) const {
-    if (!ledger.covers(backup.store.value_or(0), backup.ledger_since)) return 0;
+  // By the order of the ledger's lines, which no clock changes.
+  bool follows_backup(const Ledger::Line& line) const {
+    return line.store != 0 && line.number > backup.ledger_lines.value_or(ledger.lines()) &&
+           ledger.covers(backup.store.value_or(0), backup.ledger_since);
+  }
+
+  // 0 if the ledger shows none. The backup may have counted the lines of an outdated copy, so one
+  // that its record has `outlived` does not count. A store dates each erasure after the last,
+  // unless it has lost that.
+  WallTime erased_after_backup(const StudentId& student, WallTime outlived = 0) const {
+    const WallTime before = ledger.erased_at(student, backup.first_issuer, [&](const auto& line) {
+      return line.store == backup.store && !follows_backup(line);
+    });
     return ledger.erased_at(student, backup.first_issuer, [&](const Ledger::Line& line) {
-      return line.store != 0 && line.number > backup.ledger_lines.value_or(ledger.lines());
+      return follows_backup(line) &&
+             !(line.store == backup.store && line.time > before && line.time <= outlived);
     });
   }
 
@@ -110,6 +121,24 @@ struct Restorer {
     mending.spared.emplace(key, std::move(left));
   }
 
+  // One that is dated in the future is known only to have followed the backup. It names those
+  // students, as an old disk may hold more of them.
+  Erasures place_own_erasures(const Erasures& in_store) {
+    Erasures placed = ledger.erasures_under(naming, made_here(began));
+    if (!own) return placed;
+    const Erasures in_future = ledger.erasures_under(naming, [&](const Ledger::Line& line) {
+      return follows_backup(line) && line.store == backup.store && line.time > began;
+    });
+    for (const auto& [hash, time] : in_future) {
+      if (backup.began <= began) placed[hash] = std::max(placed[hash], backup.began);
+    }
+    for (const auto& [key, record] : backup.records_of_erased) {
+      if (time_in(in_future, key.student) > time_in(in_store, key.student))
+        erased_in_future.insert(without_prefix(key.student));
+    }
+    return placed;
+  }
+
   // The least generation that shuts out what this store's old disks may hold. A higher one could
   // delete a first save that is made meanwhile, or later.
   WallTime least_generation(const StudentId& hash, const Erasures& made_in_this_store) const {
@@ -145,7 +174,7 @@ struct Restorer {
       wanted[hash] = std::max(wanted[hash], ledger.erased_at(key.student, naming));
       if (time_of_hash(found.erasures, hash) < wanted[hash]) plan(mendings[hash], key, record);
     }
-    const Erasures made_in_this_store = ledger.erasures_under(naming, made_here(began));
+    const Erasures made_in_this_store = place_own_erasures(found.erasures);
     std::string spared;
     std::string lacking;
     for (const auto& [hash, time] : wanted) {
@@ -195,7 +224,7 @@ struct Restorer {
   bool apply_ledger(const StudentId& student, PositionRecord& backed_up) {
     const WallTime latest = ledger.erased_at(student, backup.first_issuer);
     if (latest == 0) return false;
-    if (erased_after_backup(student) != 0) return true;
+    if (erased_after_backup(student, backed_up.erased) != 0) return true;
     const std::uint64_t store = backup.store.value_or(0);
     const bool covered = ledger.covers(store, backup.ledger_since);
     // Another store's record cannot know of one that was made here, however late its own is dated.
@@ -308,8 +337,8 @@ struct Restorer {
           fmt::format("\ndeleted {} places from the store, as their students were erased", deleted);
     if (!erased_in_future.empty()) {
       text += fmt::format(
-          "\nkept the store's places of these students, whose erasures are dated in the future. "
-          "Erase again any who has not come back since: {}",
+          "\nthese students' erasures are dated in the future, so what the store or an old disk "
+          "has of them since the backup stays. Erase again any who has not come back since: {}",
           fmt::join(erased_in_future, ", "));
     }
     return text + '\n' + ledger.describe();

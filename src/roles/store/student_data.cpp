@@ -138,9 +138,8 @@ Session::Command erase_student(Session& session, Student student, Ledger& ledger
     }
     session.set_activity("writing to a quorum of the student's shard");
     // A restore spares what has outlived an erasure, unless the ledger has a later one.
-    const WallTime time = std::max(session.clock(session.now, {student.stored_id}),
-                                   held.last_erasure.value_or(0) + 1);
-    WallTime latest = time;
+    WallTime latest = session.clock(session.now, {student.stored_id});
+    const WallTime time = std::max(latest, held.last_erasure.value_or(0) + 1);
     for (const auto& [key, record] : held.records) {
       if (record.place()) erased.insert(key);
       latest = std::max(latest, record.latest());
@@ -148,8 +147,9 @@ Session::Command erase_student(Session& session, Student student, Ledger& ledger
     std::string entries;
     for (const StudentId& id : ids_of(student)) {
       ledger.add({{erasure_key(id).student, time}}, student.naming, session.layout().store);
-      append_entry(entries, encode_key(erasure_key(id)),
-                   encode_value(erasure_at(latest + kErasureMargin / 1us)));
+      append_entry(
+          entries, encode_key(erasure_key(id)),
+          encode_value(erasure_at(std::max<WallTime>(time, latest + kErasureMargin / 1us))));
     }
     co_await write_entries(session, entries);
     written = true;

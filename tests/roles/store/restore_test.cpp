@@ -727,6 +727,55 @@ TEST(Restoring, AnErasureThatIsDatedInTheFutureDeletesNoSaveAndIsNamed) {
   EXPECT_THAT(store.places(), ElementsAre(3000));
 }
 
+TEST(Restoring, AnErasureThatIsDatedInTheFutureStillShutsOutAnOldDisk) {
+  Store store(2);
+  store.play(1000);
+  store.take_snapshot();
+  const Pages backup = store.back_up();
+  store.erase("ada", at(kMonday, 20));
+  store.lose_her_shard();
+  store.set_clock(at(kMonday, 9));
+  EXPECT_THAT(store.restore(backup), HasSubstr("has not come back since: ada"));
+  store.bring_back_one_of_her_disks();
+  EXPECT_THAT(store.places(), IsEmpty());
+}
+
+TEST(Restoring, ABackupBesideAnOutdatedLedgerKeepsAStudentWhoCameBack) {
+  for (const bool erased_again : {false, true}) {
+    Store lost(1, 2);
+    lost.back_up();
+    const std::string copy = lost.ledger_text;
+    lost.erase();
+    lost.play_at(at(kMonday, 9), 2000);
+    const std::string latest = std::exchange(lost.ledger_text, copy);
+    const Pages backup = lost.back_up();
+    lost.ledger_text = latest;
+    if (erased_again) lost.erase("ada", at(kMonday, 5));
+    Store store;
+    store.set_clock(at(kMonday, 10));
+    store.ledger_text = lost.ledger_text;
+    store.restore(backup);
+    EXPECT_EQ(store.place(), erased_again ? std::nullopt : std::optional<Frame>(2000));
+  }
+}
+
+TEST(Restoring, ASecondErasureHoldsThoughTheStoreHadLostALaterDatedOne) {
+  Store store(2);
+  store.erase("ada", at(kMonday, 20));
+  store.play(2000);
+  const Pages backup = store.back_up();
+  store.lose_her_shard();
+  store.erase("ada", at(kMonday, 9));
+  store.restore(backup);
+  EXPECT_THAT(store.places(), IsEmpty());
+}
+
+TEST(Erasing, AgainAndAgainPutsOffNoLaterPressOfPlay) {
+  Store store;
+  for (int each = 0; each < 5; ++each) store.erase();
+  EXPECT_LE(store.read(kAda).record.value().generation, store.clock() + kErasureMargin / 1us);
+}
+
 TEST(Restoring, CountsTheErasedPlacesThatItDeletes) {
   Store store;
   store.play(1000);
