@@ -1,4 +1,5 @@
 import { firstFrame, type Lecture } from "../player/api.js";
+import { FRAMES_PER_SECOND } from "../player/core/protocol.js";
 import { setText } from "../player/ui/dom.js";
 import { formatTime } from "../player/ui/time.js";
 import { formatDate, WORDS } from "../player/words/words.js";
@@ -78,7 +79,10 @@ export class Cards {
     const left = frames - this.progress.frameIn(lecture);
     const shown: Record<Standing, [words: string, share: number]> = {
       new: ["", 0],
-      begun: [WORDS.left(formatTime(left)), 1 - left / (frames - firstFrame(lecture))],
+      begun: [
+        WORDS.left(formatTime(left + FRAMES_PER_SECOND - 1)),
+        1 - left / (frames - firstFrame(lecture)),
+      ],
       "skipped through": [WORDS.partlyWatched, 0],
       watched: [WORDS.watched, 1],
     };

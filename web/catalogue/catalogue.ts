@@ -104,9 +104,13 @@ class CoursePage {
 
   private keepFresh(): void {
     const { shelf, stage } = this;
+    const refreshAll = (): void => {
+      shelf.doubtProgress();
+      void this.refresh();
+    };
     const refreshIfOld = (): void => {
       const old = performance.now() > this.refreshedAt + REFRESH_UNDER_A_LECTURE_MS;
-      if (old && this.shelfInSight) void this.refresh();
+      if (old && this.shelfInSight) refreshAll();
     };
     document.onvisibilitychange = () => {
       if (document.hidden) return;
@@ -116,7 +120,7 @@ class CoursePage {
     };
     setInterval(() => {
       if (document.hidden) return;
-      if (!stage.player || shelf.outOfReach) void this.refresh();
+      if (!stage.player || shelf.outOfReach) refreshAll();
       else refreshIfOld();
     }, REFRESH_MS);
     new IntersectionObserver((entries) => {

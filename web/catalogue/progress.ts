@@ -1,12 +1,17 @@
-import { type Api, firstFrame, type Lecture } from "../player/api.js";
+import { type Api, delay, firstFrame, HttpError, type Lecture } from "../player/api.js";
+import { Backoff } from "../player/core/pacing.js";
 import { messageForFinalError } from "../player/ui/messages.js";
 
 const MOST_IN_A_REQUEST = 48;
+// A class that comes at once asks an edge for more than it tells in a second.
+const ASK_AGAIN_MS = 300;
+const TURN_WITHIN_MS = 20_000;
 
-/** The latest in a lecture. `time` is when it was saved, in seconds since 1970. */
+/** The latest in a lecture that is no glance, if there is one. `time` is when it was saved, in seconds since 1970. */
 interface Place {
   frame: number;
   time: number;
+  glance?: boolean;
   /** The student's viewings together have played nine tenths of the lecture. */
   watched?: boolean;
 }
@@ -44,12 +49,13 @@ export class Progress {
     return this.places.get(id)?.frame ?? 0;
   }
 
-  /** The latest first. */
+  /** The latest first, but those that the student has only glanced at come last. */
   unfinished<Listed extends Lecture>(lectures: Listed[]): Listed[] {
     const timeOf = ({ id }: Lecture): number => this.places.get(id)!.time;
+    const glanced = ({ id }: Lecture): number => Number(this.places.get(id)!.glance ?? false);
     return lectures
       .filter((lecture) => this.standingIn(lecture) === "begun")
-      .sort((a, b) => timeOf(b) - timeOf(a));
+      .sort((a, b) => glanced(a) - glanced(b) || timeOf(b) - timeOf(a));
   }
 
   /** What it says of one of these is missing, or may be out of date. */
@@ -57,11 +63,11 @@ export class Progress {
     return lectures.some(({ id }) => this.unanswered.has(id));
   }
 
-  /** For this page's player, whose last save may still be on its way. */
+  /** For this page's player, whose place is no glance, and whose last save may still be on its way. */
   note(lecture: number, frame: number): void {
     const times = [...this.places.values()].map((place) => place?.time ?? 0);
     const time = Math.max(Date.now() / 1000, ...times) + 1;
-    this.places.set(lecture, { ...this.places.get(lecture), frame, time });
+    this.places.set(lecture, { watched: this.places.get(lecture)?.watched, frame, time });
     this.noted.add(lecture);
   }
 
@@ -84,7 +90,7 @@ export class Progress {
     try {
       while (unknown.length > 0) {
         const asked = unknown.slice(0, MOST_IN_A_REQUEST);
-        const answer = await this.api.json<Answer>(`places?lectures=${asked.join()}`);
+        const answer = await this.askInTurn(asked);
         for (const id of asked) this.unanswered.delete(id);
         for (const id of answer.unknown ?? []) this.unanswered.add(id);
         for (const [id, place] of Object.entries(answer.places)) {
@@ -97,6 +103,19 @@ export class Progress {
       // The page has other words for a token that is refused.
       if (messageForFinalError(error) === undefined)
         for (const id of unknown) this.unanswered.add(id);
+    }
+  }
+
+  private async askInTurn(lectures: number[]): Promise<Answer> {
+    const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
+    for (const end = performance.now() + TURN_WITHIN_MS; ;) {
+      try {
+        return await this.api.json<Answer>(`places?lectures=${lectures.join()}`);
+      } catch (error) {
+        const turn = backoff.afterFailure(ASK_AGAIN_MS);
+        if (!(error instanceof HttpError) || error.status !== 429 || turn > end) throw error;
+        await delay(turn - performance.now());
+      }
     }
   }
 

@@ -98,6 +98,13 @@ export class Shelf {
     this.render();
   }
 
+  /** The student may have watched what is on the page somewhere else. */
+  doubtProgress(): void {
+    const { shown, further = [], progress } = this;
+    for (const { id } of [...(shown?.lectures ?? []), ...progress.unfinished(further)])
+      progress.doubt(id);
+  }
+
   /** So that a card opens even if the edge that served the page has failed by then. */
   async learnEdges(): Promise<void> {
     const id = this.shown?.lectures[0]?.id;
@@ -150,7 +157,10 @@ export class Shelf {
     const needsHeading = lectures.length > 0 && (words || watching || begun.length > 0);
     setText(part("#listed"), !needsHeading ? "" : words ? WORDS.inTitles : WORDS.allLectures);
     this.lists.lectures.show(lectures, !ofOneCourse);
-    setText(part("#no-progress"), this.progress.failedFor(lectures) ? WORDS.progressUnknown : "");
+    setText(
+      part("#no-progress"),
+      this.progress.failedFor([...lectures, ...unlisted]) ? WORDS.progressUnknown : "",
+    );
     part("#more").hidden = !more;
     showSpoken(spoken, words);
   }

@@ -49,7 +49,9 @@ export class Stage {
     if (!saver || (saver.acknowledged ?? saver.unsettled) === undefined) return;
     const { progress } = this.shelf;
     // The store has this place, and may have a later one from another device.
-    if (playback.paused && saver.unsettled === undefined) progress.doubt(playback.lecture.id);
+    const stored = playback.paused && saver.unsettled === undefined;
+    // Only the store knows whether a glance is all the progress that there is.
+    if (stored || saver.glancing) progress.doubt(playback.lecture.id);
     else progress.note(playback.lecture.id, playback.position);
   }
 
@@ -87,6 +89,7 @@ export class Stage {
     player.setAttribute("start", parameter("t") ?? "");
     player.setAttribute("captions", parameter("captions") ?? "");
     player.setAttribute("link", addressOf({ lecture: id }));
+    player.toggleAttribute("skipglances", true);
     player.toggleAttribute("nolink", !this.offersLinks);
     player.addEventListener("ready", (event) =>
       this.showTitle((event as CustomEvent<Lecture>).detail),

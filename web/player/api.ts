@@ -8,6 +8,7 @@ export interface Lecture {
   title: string;
   course?: string | null;
   recording?: number;
+  untrimmed_recording?: number;
   frames: number;
   key_interval: number;
   synthetic: boolean;
@@ -58,6 +59,8 @@ export interface Start {
   places?: KeptPlace[];
   /** The edge's Unix time. */
   time?: number;
+  /** A stamp for saves. */
+  clock?: number;
 }
 
 export interface Credentials {
@@ -151,6 +154,8 @@ export class Api {
   /** The latest that permits the same as one that an edge has taken. */
   private provenToken?: string;
   private left = false;
+  /** The edge that takes the next `post`. */
+  private postTo?: string;
   private named?: string;
   private renewal = Promise.resolve();
   private renewedAt = -Infinity;
@@ -255,12 +260,18 @@ export class Api {
     return start;
   }
 
-  /** To that edge alone. The request outlasts the page. */
-  async post<Answer>(edge: string, path: string, message: object): Promise<Answer> {
-    const body = JSON.stringify(message);
-    const response = await this.fetchFrom(edge, path, { method: "POST", body, keepalive: true });
-    if (!response.ok) throw HttpError.of(response, await response.text());
-    return (await response.json()) as Answer;
+  /** To one edge, and after a failure the next goes to another. The request outlasts the page. */
+  async post<Answer>(path: string, message: object): Promise<Answer> {
+    const edge = (this.postTo ??= this.entrance);
+    const options = { method: "POST", body: JSON.stringify(message), keepalive: true };
+    try {
+      const response = await this.withGoodToken(() => this.fetchFrom(edge, path, options));
+      return (await response.json()) as Answer;
+    } catch (error) {
+      const others = [...this.hosts].filter((host) => host !== edge);
+      this.postTo = others[Math.floor(Math.random() * others.length)];
+      throw error;
+    }
   }
 
   /** A file may take any time, as long as it keeps coming and is `wanted`. */
@@ -323,11 +334,16 @@ export class Api {
     return this.renewal;
   }
 
-  private async get(path: string, cache: RequestCache): Promise<Response> {
-    let response = await this.askAnyEdge(path, cache);
+  private get(path: string, cache: RequestCache): Promise<Response> {
+    return this.withGoodToken(() => this.askAnyEdge(path, cache));
+  }
+
+  /** Asks once more if the token is refused and the page can renew it. Throws unless it is `ok`. */
+  private async withGoodToken(ask: () => Promise<Response>): Promise<Response> {
+    let response = await ask();
     if (response.status === 401 && this.credentials.refreshToken) {
       await Promise.race([this.renewToken(), delay(TIMEOUT_MS)]);
-      response = await this.askAnyEdge(path, cache);
+      response = await ask();
     }
     if (response.ok) return response;
     const error = HttpError.of(response, await response.text());

@@ -6,6 +6,7 @@ type Answer = Message<"admitted" | "refused"> | undefined;
 // More than the longest by which a browser delays a handshake after others have failed.
 const PATIENCE_MS = 6000;
 const SECOND_PATIENCE_MS = 2000;
+const LEAST_PATIENCE_MS = 700;
 
 /** A new link to the lecture's MP4 file or HLS, which an edge has just had room to answer. */
 export async function linkToCopy(api: Api, lecture: number, kind: "mp4" | "hls"): Promise<string> {
@@ -14,6 +15,19 @@ export async function linkToCopy(api: Api, lecture: number, kind: "mp4" | "hls")
   const answer = await fetch(link, { method: "HEAD", signal: AbortSignal.timeout(PATIENCE_MS) });
   if (!answer.ok) throw new HttpError(answer.status);
   return link;
+}
+
+/** Some edge answers, and that link's does not, although it is given three times as long. */
+export async function hasLostItsEdge(api: Api, lecture: number, link: string): Promise<boolean> {
+  const began = performance.now();
+  const fails = fetch(link, { method: "HEAD", signal: AbortSignal.timeout(PATIENCE_MS) }).then(
+    // A proxy answers for an edge that it cannot reach.
+    ({ status }) => status === 502 || status === 504,
+    () => true,
+  );
+  if (!(await api.json(`lectures/${lecture}`).catch(() => false))) return false;
+  const patience = Math.max(2 * (performance.now() - began), LEAST_PATIENCE_MS);
+  return (await Promise.race([fails, delay(patience)])) ?? true;
 }
 
 /** An edge has room for a copy, and a WebSocket to it fails. */

@@ -20,6 +20,7 @@ import { PlayPromise } from "./play-promise.js";
 import { Release } from "./release.js";
 import { serverAddress } from "./server-address.js";
 import { Session, type SessionOptions } from "./session.js";
+import { CLOCKS } from "./sitting.js";
 import { StartMoment } from "./start-moment.js";
 import { clientNumber, offersPutAway, openChannel } from "./storage.js";
 import { Controls, type ControlsOwner } from "./ui/controls.js";
@@ -29,6 +30,7 @@ import {
   messageForOutage,
   messageForRefusal,
   messageForSignIn,
+  STALL_WORTH_A_WORD_MS,
 } from "./ui/messages.js";
 import type { Preferences } from "./ui/preferences.js";
 import { Refreshes } from "./ui/refreshes.js";
@@ -39,8 +41,8 @@ import { WORDS } from "./words/words.js";
 const LOAD_RETRY_MS = 1000;
 // Each edge takes up to 2 s to see that a lecture was added, released or given to a course.
 const LOOKS_AT_A_REFUSED_LECTURE = 3;
-const STALL_WORTH_A_WORD_MS = 8000;
 const STALL_WORTH_A_PROBE_MS = 2000;
+const IDLE_CHECK_MS = 1000;
 const PROBE_FROM_HLS_MS = 10_000;
 const SKIP_UNREADABLE_SECONDS = 10;
 const LEAST_BUFFER_SECONDS = 10;
@@ -112,7 +114,9 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private socketsBlocked = false;
   /** The player has left HLS by itself, and has not moved since. */
   private returning = false;
-  /** That of HLS, until a viewing has taken it over. */
+  /** The play that waits was under way on HLS, and is no press. */
+  private carriesOn = false;
+  /** Of the viewing with which the lecture that is loading goes on. */
   private earlier?: Saver;
 
   get token(): string {
@@ -179,7 +183,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   play(): Promise<void> {
     if (this.plain) return this.plain.play();
-    if (this.paused) this.earlier?.press();
+    if (this.paused) this.carriesOn = false;
     const promise = this.playPromise.get();
     this.playAskedAt = performance.now();
     this.startPlaying();
@@ -194,8 +198,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     const sound = this.presentation?.sound;
     sound?.wake();
     const play = (): void => {
-      this.earlier = undefined;
-      session.play(this.playAskedAt);
+      session.play(this.playAskedAt, !this.carriesOn);
+      this.carriesOn = false;
       this.playPromise.resolve();
     };
     if (!sound?.mayBeBlocked) return play();
@@ -265,7 +269,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.unload();
     const { signal } = (this.lifetime = new AbortController());
     document.addEventListener("visibilitychange", () => this.onVisibilityChange(), { signal });
-    window.addEventListener("focus", () => this.session?.checkPlaces(), { signal });
+    window.addEventListener("focus", () => this.playback?.checkPlaces(), { signal });
     // On its way to another site, Firefox ends a page's connections before `pagehide`.
     for (const leaving of ["beforeunload", "pagehide"])
       window.addEventListener(leaving, () => this.playback?.savePlace(), { signal });
@@ -288,13 +292,16 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     });
   }
 
-  attributeChangedCallback(name: string, _old: string | null, value: string | null): void {
+  attributeChangedCallback(name: string, old: string | null, value: string | null): void {
     if (name === "token") return this.onToken();
     if (name === "captions") return this.controls.suggestLanguage(value);
-    if (name !== "start") return this.lifetime && this.reload();
+    if (name !== "start") {
+      if (this.lifetime && (value !== old || this.loadRefused)) this.reload();
+      return;
+    }
     const frame = parseTime(value);
     this.startMoment.set(frame, null);
-    if (frame !== undefined && !this.session?.viewing) this.session?.startAt(frame);
+    if (frame !== undefined && !this.playback?.saver) this.playback?.startAt(frame);
     // It belongs to the lecture that is named when the page's script has finished.
     queueMicrotask(() => this.claimStart());
   }
@@ -311,7 +318,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private onVisibilityChange(): void {
     // A phone may discard a hidden page without another word.
     if (document.hidden) return this.playback?.savePlace();
-    this.session?.checkPlaces();
+    this.playback?.checkPlaces();
     this.describeAnew();
   }
 
@@ -333,7 +340,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.session?.close();
     this.presentation?.close();
     this.session = this.presentation = this.release = this.earlier = undefined;
-    this.loadRefused = this.hasMoved = this.returning = false;
+    this.loadRefused = this.hasMoved = this.returning = this.carriesOn = false;
     this.announced = "pause";
     this.device.follow(undefined);
     this.controls.mirror.close();
@@ -349,7 +356,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     if (!server) return this.refuseLoad(WORDS.badServer);
     const api = new Api(server, this);
     this.api = api;
-    const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
+    const backoff = new Backoff(CLOCKS);
     for (let refusals = 0; !signal.aborted;) {
       const { token } = api;
       try {
@@ -363,9 +370,10 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         const frame = this.claimStart();
         if (frame !== undefined) session.startAt(frame);
         if (decodable) return this.present(api, session);
-        session.close();
-        if (!session.lecture.downloads)
+        if (!session.lecture.downloads) {
+          session.close();
           return this.refuseLoad(isSecureContext ? WORDS.picture : WORDS.insecure);
+        }
         this.fallToPlain(session);
         return void this.dispatchEvent(new CustomEvent("ready", { detail: session.lecture }));
       } catch (error) {
@@ -413,6 +421,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     return {
       lecture: Number(this.getAttribute("lecture")),
       frame: this.claimStart(),
+      skipsGlances: this.hasAttribute("skipglances"),
       speed: this.controls.preferences.speed,
       quality: this.controls.preferences.quality,
       limits: { ...DEFAULT_LIMITS, seconds: Math.max(seconds, LEAST_BUFFER_SECONDS) },
@@ -433,7 +442,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
 
   private present(api: Api, session: Session): void {
     this.session = session;
-    this.release = undefined;
+    this.release = this.earlier = undefined;
     const { notice, mirror, preferences } = this.controls;
     notice.hide();
     this.presentation = new Presentation(api, session.lecture, {
@@ -461,21 +470,27 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       session.tick();
       session.warmUp();
     });
+    void this.fetchHlsWhenIdle(session);
   }
 
-  private fallToPlain({ lecture, knownPlace, from, saver, others, viewing }: Session): void {
+  /** The edge that has it may be gone when it is needed. It must not hold up frames on a slow link. */
+  private async fetchHlsWhenIdle(session: Session): Promise<void> {
+    for (await delay(IDLE_CHECK_MS); session === this.session; await delay(IDLE_CHECK_MS)) {
+      if (!session.lecture.downloads) continue;
+      if (this.paused ? !session.viewing?.fed : session.linkIsAmple) return hlsLibrary.fetchEarly();
+    }
+  }
+
+  private fallToPlain(session: Session): void {
+    const { lecture, viewing } = session;
+    const playing = !this.paused;
     const { notice, preferences } = this.controls;
     const { muted, volume } = preferences;
     const video = Object.assign(this.controls.part<HTMLVideoElement>("plain"), { muted, volume });
     const focused = this.matches(":focus-within");
     let trouble: string | undefined;
-    this.plain = new PlainPlayer(video, this.api!, lecture, {
-      frame: knownPlace,
-      playing: !this.paused,
-      from,
-      earlier: saver,
-      others,
-      client: clientNumber(),
+    this.plain = new PlainPlayer(video, session.handOver(), {
+      playing,
       captions: preferences.captions ? captionLanguage(lecture, preferences.language) : undefined,
       library: hlsLibrary,
       signal: this.lifetime!.signal,
@@ -493,7 +508,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
         }),
       onReplaced: () => this.offerNewRecording(),
     });
-    viewing?.abandon();
+    if (playing && !viewing && !this.carriesOn) this.plain.press();
     this.playWhenReady = false;
     this.playPromise.resolve();
     this.closeSession();
@@ -527,15 +542,13 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
       if (plain !== this.plain) return;
       const { speed } = this.controls.preferences;
       const play = { lecture, recording: recording || undefined, frame: plain!.position, speed };
-      // The usual player saves nothing before it plays.
-      const owesSave = (): boolean => plain!.paused && plain!.saver.unsettled !== undefined;
+      // A save must not wait for the lecture to load again.
+      const owesSave = (): boolean => plain!.paused && plain!.saver?.unsettled !== undefined;
       admitted = (await isAdmitted(api!, play)) && !owesSave();
     }
     if (plain !== this.plain) return;
-    const earlier = plain!.handOver();
     this.reloadInPlace(!this.paused);
-    this.returning = true;
-    this.earlier = earlier;
+    this.returning = this.carriesOn = true;
   }
 
   /** Somebody else may have taken the room that the probe found. Each try would stop the lecture. */
@@ -550,11 +563,12 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     if (this.plain) this.controls.keepSettingsOf(this.plain);
     // Hidden, it would still keep every click and key from the rest of the page.
     if (this.shadowRoot!.fullscreenElement?.id === "plain") void document.exitFullscreen();
-    const place = this.playback?.ownPlace;
+    const { ownPlace: place, saver } = this.playback ?? {};
     if (place !== undefined) this.startMoment.keep(place, this.getAttribute("lecture"));
     this.playWhenReady = plays;
     this.playAskedAt = performance.now();
     this.reload();
+    this.earlier = saver;
   }
 
   private onMoving(): void {

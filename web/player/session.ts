@@ -1,49 +1,31 @@
-import {
-  type Api,
-  continuable,
-  delay,
-  firstFrame,
-  HttpError,
-  type Lecture,
-  resumedAt,
-  type Start,
-} from "./api.js";
-import type { Departures } from "./core/departures.js";
+import { type Api, delay, firstFrame, HttpError, type Lecture, type Start } from "./api.js";
 import type { Environment, Socket, SocketEvents } from "./core/environment.js";
 import type { Feed } from "./core/feed.js";
 import type { BufferLimits } from "./core/frame-buffer.js";
 import { Ladder, type Rendition } from "./core/ladder.js";
-import { type Offer, OtherPlaces } from "./core/other-places.js";
+import type { Offer } from "./core/other-places.js";
 import { RateLimit } from "./core/pacing.js";
 import type { PlaceTrouble } from "./core/place.js";
 import type { Frames, PlayerMessage, RefusalReason } from "./core/protocol.js";
 import { Routes } from "./core/routes.js";
-import type { Device, Saver } from "./core/saver.js";
+import type { Saver } from "./core/saver.js";
 import { type Still, Stills } from "./core/stills.js";
-import { HEDGE_MS } from "./core/timing.js";
+import { HEDGE_MS, LATE_FRAME_MS } from "./core/timing.js";
 import { type Trouble, Viewing } from "./core/viewing.js";
 import { Dialler } from "./dialler.js";
 import type { PageSockets } from "./page-sockets.js";
 import { chosenRendition, type Quality } from "./quality.js";
+import { Sitting, type SittingOptions } from "./sitting.js";
 
 const TICK_MS = 25;
-export const TOKEN_CHECK_MS = 5000;
+const AMPLE_KBIT_S = 10_000;
 
-export interface SessionOptions {
+export interface SessionOptions extends SittingOptions {
   lecture: number;
-  /** Absent means where the student left off. */
-  frame?: number;
   speed: number;
   quality?: Quality;
   limits: BufferLimits;
-  departures: Departures;
   sockets: PageSockets;
-  /** See `Save`. */
-  client?: number;
-  /** The viewings whose offers the student has closed in this browser. */
-  putAway?: number[];
-  /** HLS has played until now. The first viewing goes on as that one, and is no press. */
-  earlier?: Saver;
   onTick: () => void;
   onTrouble: (trouble: Trouble | { kind: "expired" }) => void;
 }
@@ -56,14 +38,11 @@ export class Session implements Environment {
   /** Absent until the first play. */
   viewing?: Viewing;
   readonly dialsInTurn: boolean;
-  readonly others: OtherPlaces;
+  readonly sitting: Sitting;
   tokenRefused = false;
   /** The student has chosen a place, so it is worth a picture before the first play too. */
   sought = false;
   private readonly dialler: Dialler;
-  /** Names this student's place in this lecture. */
-  private readonly record: string;
-  private device?: Device;
   /** From taking an offer until its play. */
   private bequest?: { feed: Feed; from: Viewing };
   private readonly routes: Routes;
@@ -75,13 +54,9 @@ export class Session implements Environment {
   private readonly stills: Stills;
   /** A page shows pictures, and has said how wide. */
   private displayed = false;
-  private readonly timers: number[];
-  /** The kept place from which the student has come to `options.frame`. */
-  private chosenFrom?: number;
+  private readonly timer: number;
   /** The kept place at which the screen stood when Play was pressed. */
   private pressedFrom?: number;
-  /** The store has answered, so no places means that the student has none. */
-  private placesKnown: boolean;
   private readonly routeFetches = new RateLimit(3, 4000);
   /** A viewing that a refusal has ended cannot move, so its position is no longer the student's. */
   private soughtSinceStop = false;
@@ -100,16 +75,16 @@ export class Session implements Environment {
 
   private constructor(
     private readonly api: Api,
-    public lecture: Lecture,
+    lecture: Lecture,
     start: Start,
     private readonly exchangeTime: number,
     private readonly options: SessionOptions,
   ) {
+    this.sitting = new Sitting(api, lecture, start, options);
     // The exchange took two round trips or more: a preflight or a handshake, then the request.
     this.routes = new Routes(this, start.route, Math.min(exchangeTime / 2, 200));
     this.ladder = new Ladder([], lecture.key_interval, this.routes.path, () => api.downloadRate);
     this.dialler = new Dialler(api, options.sockets, lecture.id, () => this.tick());
-    this.record = JSON.stringify([api.server, api.student, lecture.id]);
     // The warm connection is kept for the play.
     const apart: Environment = {
       now: () => this.now(),
@@ -123,15 +98,11 @@ export class Session implements Environment {
     api.learnEdges(this.routes.all());
     const behindProxy = this.routes.all().some((edge) => edge.includes("/"));
     this.dialsInTurn = behindProxy || /Firefox\//.test(globalThis.navigator?.userAgent);
-    const cut = { first: firstFrame(lecture), frames: lecture.frames };
-    this.others = new OtherPlaces(cut, start.places ?? [], options.putAway);
-    this.device = options.earlier?.device;
-    this.placesKnown = start.places !== undefined;
-    if (options.frame !== undefined) this.startAt(options.frame);
-    this.timers = [
-      window.setInterval(() => this.tick(), TICK_MS),
-      window.setInterval(() => api.renewTokenIfExpiring(), TOKEN_CHECK_MS),
-    ];
+    this.timer = window.setInterval(() => this.tick(), TICK_MS);
+  }
+
+  get lecture(): Lecture {
+    return this.sitting.lecture;
   }
 
   get handshakeTurn(): number {
@@ -140,19 +111,12 @@ export class Session implements Environment {
   }
 
   get position(): number {
-    const frame =
-      this.standing?.position ?? this.chosenFrame() ?? this.continuation(this.from ?? 0);
-    return Math.max(frame, firstFrame(this.lecture));
+    return Math.max(this.standing?.position ?? this.sitting.start, firstFrame(this.lecture));
   }
 
   /** The position, if the student has played to it or chosen it. Otherwise the store decides. */
   get ownPlace(): number | undefined {
-    return this.viewing?.id || this.chosenFrame() !== undefined ? this.position : undefined;
-  }
-
-  /** Where a play would start. Absent if only the store can say, and it has not. */
-  get knownPlace(): number | undefined {
-    return this.ownPlace ?? (this.placesKnown ? resumedAt(this.lecture, this.from) : undefined);
+    return this.viewing?.id || this.sitting.chosen !== undefined ? this.position : undefined;
   }
 
   /** The frame that belongs on the screen. */
@@ -175,34 +139,28 @@ export class Session implements Environment {
 
   /** The student's other places, the latest first. */
   get offers(): Offer[] {
-    const { standing, device } = this;
+    const saver = (this.viewing ? this.standing : this.sitting.posted)?.saver;
     // Both are of the time of the last answer, so an offer does not flicker between answers.
-    const position = standing?.saver.acknowledged ?? this.position;
-    const stored = device?.id !== undefined && device.from === undefined;
-    return this.others.offers(position, device?.id, stored ? undefined : this.from);
+    return this.sitting.offers(saver?.acknowledged ?? this.position);
   }
 
   get saver(): Saver | undefined {
-    return this.viewing?.saver ?? this.options.earlier;
+    return (this.viewing ?? this.sitting.posted)?.saver;
   }
 
   get placeTrouble(): PlaceTrouble | undefined {
-    return this.viewing?.placeTrouble;
-  }
-
-  /** The kept place from which a first play continues. The store may have a newer one by then. */
-  get from(): number | undefined {
-    if (this.options.frame !== undefined) return this.chosenFrom;
-    const { kept } = this.others;
-    const left = this.options.departures.unsaved(this.record);
-    return (
-      (left ? kept.find(({ viewing }) => viewing === left.id) : kept[0])?.frame ?? left?.device.from
-    );
+    return this.viewing?.placeTrouble ?? this.saver?.trouble;
   }
 
   /** What to show in place of the viewing's picture. */
   get still(): Still | undefined {
     return this.stills.best;
+  }
+
+  /** It plays, and a download beside it would hardly delay its frames. */
+  get linkIsAmple(): boolean {
+    if (!this.viewing?.playhead.moving) return false;
+    return this.routes.path.usualDelay < LATE_FRAME_MS || this.api.downloadRate > AMPLE_KBIT_S;
   }
 
   get quality(): Quality {
@@ -255,11 +213,7 @@ export class Session implements Environment {
         this.bequest = { feed: this.viewing.bequeathFeed(), from: this.viewing };
     }
     this.retire();
-    this.releaseDevice();
-    this.options.earlier = undefined;
-    this.others.leaveViewing();
-    this.startAt(frame);
-    this.chosenFrom = frame;
+    this.sitting.takeOffer(frame);
   }
 
   /** For a student who may have watched somewhere else since this page last saved. */
@@ -270,12 +224,16 @@ export class Session implements Environment {
   /** Takes an edited title or captions. Throws if the lecture is not to be had. */
   async describeAnew(): Promise<void> {
     const lecture = await this.api.json<Lecture>(`lectures/${this.lecture.id}`);
-    if (lecture.recording === this.lecture.recording) this.lecture = lecture;
+    if (lecture.recording === this.lecture.recording) this.sitting.lecture = lecture;
     else this.refuseUnplayed("replaced");
   }
 
-  /** `askedAt` is earlier than now if the play has waited for the lecture or its sound. */
-  play(askedAt = this.now()): void {
+  /**
+   * `askedAt` is earlier than now if the play has waited for the lecture or its sound. It is not
+   * `pressed` if HLS was playing until now.
+   */
+  play(askedAt = this.now(), pressed = true): void {
+    if (pressed) this.sitting.posted?.saver.press();
     this.options.sockets.onUsed(this);
     if (this.position >= this.lecture.frames) this.seek(0);
     if (!this.viewing || this.viewing.stopped) this.beginViewing(askedAt);
@@ -288,9 +246,7 @@ export class Session implements Environment {
 
   /** Before the first play. It leaves the poster, so opening a page costs no stream. */
   startAt(frame: number): void {
-    this.chosenFrom = undefined;
-    const { lecture } = this;
-    this.options.frame = Math.min(Math.max(Math.round(frame), firstFrame(lecture)), lecture.frames);
+    this.sitting.startAt(frame);
   }
 
   seek(frame: number): void {
@@ -298,15 +254,19 @@ export class Session implements Environment {
     this.sought = true;
     this.soughtSinceStop = this.viewing?.stopped === true;
     this.options.sockets.onUsed(this);
-    this.act((viewing) => viewing.seek(this.options.frame!));
+    const { posted, start } = this.sitting;
+    posted?.onJumped(start);
+    posted?.savePlace();
+    this.act((viewing) => viewing.seek(start));
   }
 
   /** A step from the place at which the page opened still continues from that place. */
   skipTo(frame: number): void {
     // A start that waits stands where it was pressed, whatever the page has learnt since.
-    const from = this.standing && this.options.frame === undefined ? this.pressedFrom : this.from;
+    const { sitting } = this;
+    const from = this.standing && sitting.asked === undefined ? this.pressedFrom : sitting.from;
     this.seek(frame);
-    this.chosenFrom = continuable(this.lecture, from);
+    sitting.startAt(frame, from);
   }
 
   async setSpeed(speed: number): Promise<void> {
@@ -318,6 +278,7 @@ export class Session implements Environment {
   }
 
   savePlace(): void {
+    this.sitting.posted?.savePlace();
     this.act((viewing) => viewing.savePlace());
   }
 
@@ -328,6 +289,7 @@ export class Session implements Environment {
 
   /** After an erasure. */
   saveAgain(): void {
+    this.sitting.posted?.claimPlace();
     this.act((viewing) => viewing.claimPlace());
   }
 
@@ -339,26 +301,27 @@ export class Session implements Environment {
   }
 
   private beginViewing(actedAt: number): void {
-    const { lecture, position, options, bequest } = this;
+    const { lecture, position, options, bequest, sitting } = this;
     // This one may be refused before it has a position, and the next must then start here too.
     if (this.viewing?.id) this.startAt(position);
-    const frame = this.chosenFrame();
-    if (!this.standing) this.pressedFrom = this.from;
-    const { speed, limits, client } = options;
+    const frame = sitting.chosen;
+    if (!this.standing) this.pressedFrom = sitting.from;
+    const { speed, limits, skipsGlances } = options;
     const onTrouble = (trouble: Trouble): void => this.onTrouble(trouble);
     // The viewing does not see the handshake of a connection that is waiting for it.
     const { quickestHandshake } = options.sockets;
     if (quickestHandshake !== undefined) this.routes.noteHandshake(quickestHandshake);
     this.retire();
-    this.device ??= options.departures.takeDevice(this.record, options.frame === undefined);
     const viewing: Viewing = new Viewing(this, this.routes, {
+      ...sitting.saverOptions(() => viewing === this.viewing),
       lecture,
       frame,
+      skipsGlances,
       near: position,
       first: firstFrame(lecture),
       mayStayConnected: () => options.sockets.mayStayConnected(this, this.frugal),
       actedAt,
-      earlier: options.earlier,
+      earlier: sitting.posted?.saver,
       speed,
       limits,
       feed: bequest?.feed,
@@ -366,36 +329,39 @@ export class Session implements Environment {
       ladder: this.ladder,
       // In a newly chosen quality it is not merely sharper: the buffer cannot play in its stead.
       still: () => (this.viewing?.buffer.outdated ? undefined : this.still?.buffer),
-      device: this.device,
-      client,
-      from: () => this.from,
-      onPlaces: (places, first) => viewing === this.viewing && this.others.learn(places, first),
+      from: () => sitting.from,
+      post: (saver) => sitting.post(saver),
       onTrouble,
     });
     this.viewing = viewing;
-    this.bequest = options.earlier = undefined;
+    this.bequest = undefined;
+    sitting.endPosting();
     this.tick();
   }
 
   /** As after a refused seek, the old video plays on. */
   private returnTo(viewing: Viewing, feed: Feed, missed: Frames[]): void {
-    this.releaseDevice();
-    this.options.departures.recall(viewing);
+    this.sitting.recall(viewing);
     this.viewing = viewing;
-    this.device = viewing.device;
     this.startAt(viewing.position);
     viewing.takeBackFeed(feed, missed);
   }
 
   /** The connection stays until the last save is answered. */
   close(): void {
-    this.closed = true;
-    this.bequest?.feed.close();
-    this.api.leaveLecture();
-    this.options.sockets.onClosed(this);
-    this.retire();
-    this.releaseDevice();
-    this.tick();
+    if (this.closed) return;
+    this.end();
+    this.sitting.close();
+  }
+
+  /** Closes it, and leaves the sitting to a player that has no WebSocket. */
+  handOver(): Sitting {
+    const { viewing, sitting } = this;
+    if (viewing?.id) sitting.startAt(this.position);
+    if (viewing) sitting.postFor(viewing.saver);
+    viewing?.abandon();
+    this.end();
+    return sitting;
   }
 
   /** Hidden tabs get few timers, so every socket event and the sound's clock call this too. */
@@ -405,7 +371,7 @@ export class Session implements Environment {
     departures.tick(this.viewing);
     this.sharpen();
     if (!this.closed) this.options.onTick();
-    else if (departures.settled) this.timers.forEach((timer) => clearInterval(timer));
+    else if (departures.settled) clearInterval(this.timer);
   }
 
   now(): number {
@@ -437,36 +403,27 @@ export class Session implements Environment {
   }
 
   private sharpen(): void {
-    const { viewing, paused, position, lecture } = this;
+    const { viewing, paused, position, pictured, lecture } = this;
     const stands = viewing ? !viewing.stopped && (paused || viewing.jumping) : this.sought;
-    if (!stands || !this.displayed || this.closed || position >= lecture.frames)
-      return this.stills.clear();
+    const playedOut = position >= lecture.frames && pictured < position;
+    if (!stands || !this.displayed || this.closed || playedOut) return this.stills.clear();
     const mayFetch = paused && !viewing?.awaitsPicture;
-    this.stills.follow(
-      this.pictured,
-      viewing?.buffer.outdated ? undefined : viewing?.buffer,
-      mayFetch,
-    );
+    // After a jump to the end the viewing shows nothing, whatever it holds.
+    const own =
+      viewing?.buffer.outdated || pictured >= lecture.frames ? undefined : viewing?.buffer;
+    this.stills.follow(Math.min(pictured, lecture.frames - 1), own, mayFetch);
   }
 
-  /** Where a first viewing starts. Absent leaves that to the store. */
-  private chosenFrame(): number | undefined {
-    const unsaved = this.options.departures.unsaved(this.record)?.saver.unsettled;
-    return this.options.frame ?? (unsaved && this.continuation(unsaved));
-  }
-
-  /** A finished lecture starts again. */
-  private continuation(position: number): number {
-    return position < this.lecture.frames ? position : 0;
-  }
-
-  private releaseDevice(): void {
-    if (this.device) this.options.departures.releaseDevice(this.device);
-    this.device = undefined;
+  private end(): void {
+    this.closed = true;
+    this.bequest?.feed.close();
+    this.options.sockets.onClosed(this);
+    this.retire();
+    this.tick();
   }
 
   private retire(): void {
-    if (this.viewing) this.options.departures.add(this.record, this.viewing);
+    if (this.viewing) this.sitting.retire(this.viewing);
     this.viewing = undefined;
     this.soughtSinceStop = false;
   }
@@ -493,14 +450,9 @@ export class Session implements Environment {
     this.fetchingRoute = true;
     try {
       this.api.learnEdges(this.routes.all());
-      const { kept } = this.others;
-      const { route, mapless, places } = await this.api.start(this.lecture.id, this.options.speed);
+      const { route, mapless } = await this.sitting.lookUp(this.options.speed);
       if (!mapless) this.routes.learn(route);
       this.tokenRefused = false;
-      // The answer to a save may have overtaken it.
-      if (!places || kept !== this.others.kept) return;
-      this.placesKnown = true;
-      this.others.learn(places, places.length > 0 && places[0]!.viewing === this.device?.id);
     } catch (error) {
       const status = error instanceof HttpError && !this.closed ? error.status : undefined;
       this.tokenRefused = status === 401;

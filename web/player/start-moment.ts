@@ -1,7 +1,15 @@
 import { parseTime } from "./ui/time.js";
 
 /** The page's `?t=`, and the lecture that was first opened under it. All elements share this. */
-let link: { time: string | null; lecture: string } | undefined;
+let link: { time: string | null; lecture: string; spent?: boolean } | undefined;
+
+function linkedFrame(lecture: string): number | undefined {
+  const query = new URLSearchParams(location.search);
+  const time = query.get("t");
+  const known = link?.time === time ? link : undefined;
+  const owner = query.get("t_lecture") ?? known?.lecture ?? lecture;
+  return owner === lecture && !known?.spent ? parseTime(time) : undefined;
+}
 
 /**
  * The moment at which the page wants a lecture to start. It belongs to one lecture: in the next
@@ -25,6 +33,7 @@ export class StartMoment {
   /** Once the lecture has played, it goes on from the student's place if it is loaded again. */
   spend(lecture: string): void {
     if (this.claim(lecture) !== undefined) this.set(undefined, lecture);
+    if (linkedFrame(lecture) !== undefined) link!.spent = true;
   }
 
   /** For a lecture that is being opened. A moment that named none is now this one's. */
@@ -41,9 +50,6 @@ export class StartMoment {
       const { frame, student } = this.wish;
       return student === undefined || student === this.student() ? frame : undefined;
     }
-    const query = new URLSearchParams(location.search);
-    const time = query.get("t");
-    const owner = query.get("t_lecture") ?? (link?.time === time ? link.lecture : lecture);
-    return owner === lecture ? parseTime(time) : undefined;
+    return linkedFrame(lecture);
   }
 }

@@ -553,15 +553,19 @@ test("a press from before a sleep of over a day is dated like any other", async 
   assert.deepEqual([pressed_ms, stamp_ms], [date, date]);
 });
 
-for (const glance of [true, false]) {
-  const how = glance ? "a glance further on leaves in view" : "watching further on has passed";
+for (const [how, glance, playedFrom, stale] of [
+  ["a glance further on leaves in view", true, 3000, false],
+  ["watching further on has passed", false, 3000, true],
+  ["watching from a link further on leaves in view", false, 4000, false],
+] as const) {
   test(`${how} the place from before`, async (t) => {
     const page = returning(t);
     page.store.saveElsewhere(5000, { viewing: -2, glance });
+    for (let frame = playedFrom; frame < 5000; frame++) page.store.played.add(frame);
     const { offers } = await page.open();
     assert.deepEqual(
       offers.map(({ frame, stale }) => [frame, stale]),
-      [[3000, !glance]],
+      [[3000, stale]],
     );
   });
 }

@@ -1,4 +1,4 @@
-import { FRAMES_PER_SECOND, type KeptPlace } from "./protocol.js";
+import { FRAMES_PER_SECOND, GLANCE_FRAMES, type KeptPlace } from "./protocol.js";
 
 // Places this near to each other are one to a student.
 const SAME_PLACE_FRAMES = 3 * FRAMES_PER_SECOND;
@@ -7,7 +7,7 @@ const MOST_OFFERS = 4;
 export interface Offer extends KeptPlace {
   /** Another tab or device has saved it since this one last played. */
   later: boolean;
-  /** The student has watched further since, or put it away on an earlier visit. */
+  /** The student has watched past it, or put it away on an earlier visit. */
   stale: boolean;
 }
 
@@ -26,9 +26,10 @@ export class OtherPlaces {
   ) {
     // A glance at a later moment does not mean that the student has watched that far.
     let reached: number | undefined;
-    for (const [index, { frame, viewing, glance }] of kept.entries()) {
-      if (frame < (reached ?? 0) || (index > 0 && putAway.includes(viewing)))
-        this.stale.add(viewing);
+    for (const [index, { frame, viewing, glance, played_to = frame }] of kept.entries()) {
+      const passed =
+        frame < (reached ?? 0) && played_to >= Math.min(reached!, frame + GLANCE_FRAMES);
+      if (passed || (index > 0 && putAway.includes(viewing))) this.stale.add(viewing);
       if (!glance) reached ??= frame;
     }
   }

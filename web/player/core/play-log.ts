@@ -6,10 +6,13 @@ type Run = [first: number, end: number];
 
 /** What a viewing has played: how much in all, and which frames the store does not know of yet. */
 export class PlayLog {
-  private total = 0;
+  total = 0;
   private reported: Run[] = [];
   private reportedIn = 0;
   private fresh: Run[] = [];
+
+  /** It is of one untrimmed recording. */
+  constructor(readonly recording?: number) {}
 
   /** The frames from `first` to before `end`. */
   onShown(first: number, end: number): void {
@@ -20,11 +23,15 @@ export class PlayLog {
   }
 
   /** For the save with that sequence. */
-  report(sequence: number): Pick<Save, "played" | "runs"> {
+  report(sequence: number): Pick<Save, "played" | "runs" | "untrimmed_recording"> {
     this.reported = joined([...this.reported, ...this.fresh.splice(0)]);
     this.reportedIn = sequence;
     const runs = this.reported.flat();
-    return { played: this.total, runs: runs.length > 0 ? runs : undefined };
+    return {
+      played: this.total,
+      runs: runs.length > 0 ? runs : undefined,
+      untrimmed_recording: this.recording,
+    };
   }
 
   onStored(sequence: number): void {

@@ -2,6 +2,8 @@
 
 export const FRAMES_PER_SECOND = 25;
 export const SPEEDS = [75, 100, 125, 150, 175, 200] as const;
+/** A viewing that has played fewer may be a glance. */
+export const GLANCE_FRAMES = 30 * FRAMES_PER_SECOND;
 export const NORMAL_SPEED = 100;
 export const STANDARD_RENDITION = 0;
 /** An edge takes a longer one for a malformed message. */
@@ -17,6 +19,8 @@ export interface KeptPlace {
   viewing: number;
   /** It has played only briefly, and continued from no place that has played for longer. */
   glance?: boolean;
+  /** In the answer to `start`: the student has played on from it to there, without a gap. */
+  played_to?: number;
 }
 
 /** What the screen has done since the viewing's last such report. */
@@ -59,6 +63,8 @@ export interface Save {
   played?: number;
   /** Of those that are not stored yet: for each run, its first frame and the one after its last. */
   runs?: number[];
+  /** The one whose frames those are. */
+  untrimmed_recording?: number;
 }
 
 export interface Play {
@@ -87,6 +93,7 @@ export interface Play {
   waited_ms?: number;
   /** In a recovery: the edge whose silence is the only sign of a failure. */
   silent?: string;
+  skip_glances?: boolean;
 }
 
 /** Each of these frames arrived as if it had left at its stamp and taken the quickest path. */

@@ -1,7 +1,7 @@
 import type { Environment } from "./environment.js";
 import { Backoff, RateLimit } from "./pacing.js";
 import { PlayLog } from "./play-log.js";
-import type { KeptPlace, Message, Save } from "./protocol.js";
+import { GLANCE_FRAMES, type KeptPlace, type Message, type Save } from "./protocol.js";
 import { QUORUM_RETRY_MS, RECOVERY_MS, SAVE_GAP_MS, SAVE_INTERVAL_MS } from "./timing.js";
 
 /** What makes one player's viewings a single writer to the store, and so never rivals. */
@@ -13,13 +13,24 @@ export interface Device {
   from?: number;
   /** Its acknowledged position, which begins as the stored place from which it continued. */
   stored?: number;
+  /** It continued from a place that is no glance. */
+  inherits?: boolean;
   played?: PlayLog;
 }
+
+export type Clocks = Pick<Environment, "now" | "wallTime" | "random">;
 
 export interface SaverOptions {
   device: Device;
   client?: number;
+  /** The untrimmed one that is shown. */
+  recording?: number;
+  /** The same device's, from which it goes on with no press. */
+  earlier?: Saver;
+  stamp?: Stamp;
   playing: () => boolean;
+  /** Of the kept place at that frame. */
+  isGlance?: (frame: number) => boolean;
   /** An edge has named the other viewings' places. */
   onPlaces?: (places: KeptPlace[], ownIsFirst: boolean) => void;
 }
@@ -28,6 +39,20 @@ export interface SaverOptions {
 interface Moment {
   at: number;
   wallTime: number;
+}
+
+/** The store's time, and when it came. */
+export interface Stamp extends Moment {
+  clock: number;
+}
+
+function momentOf(clocks: Clocks): Moment {
+  return { at: clocks.now(), wallTime: clocks.wallTime?.() ?? 0 };
+}
+
+/** For a time that an edge has just given, if it knew any. */
+export function stampOf(clock: number | undefined, clocks: Clocks): Stamp | undefined {
+  return clock ? { clock, ...momentOf(clocks) } : undefined;
 }
 
 /** Keeps the latest position until the store has acknowledged it. */
@@ -60,8 +85,7 @@ export class Saver {
   private pressedAt?: Moment;
   /** From the first save of a pause, until a seek in it once the sitting has been stored. */
   private paused?: Moment;
-  /** The store's time, and when it came. */
-  private stamp?: Moment & { clock: number };
+  private stamp?: Stamp;
   /** The latest position was wanted in the present pause. */
   private resting = false;
   private refusedInStall = false;
@@ -69,10 +93,14 @@ export class Saver {
   private stalledAfter = 0;
 
   constructor(
-    private readonly environment: Pick<Environment, "now" | "wallTime" | "random">,
+    private readonly environment: Clocks,
     private readonly options: SaverOptions,
   ) {
     this.backoff = new Backoff(environment);
+    const { device, recording, earlier, stamp } = options;
+    if (device.played?.recording !== recording) device.played = new PlayLog(recording);
+    if (earlier) this.takeOver(earlier);
+    this.stamp ??= stamp;
   }
 
   /** The least that can end up acknowledged: a save of an earlier frame may be on its way. */
@@ -86,6 +114,11 @@ export class Saver {
 
   get stored(): number | undefined {
     return this.device.stored;
+  }
+
+  /** As far as the player can tell, its place is a glance. */
+  get glancing(): boolean {
+    return !this.device.inherits && this.played.total < GLANCE_FRAMES;
   }
 
   /** The store lacks a quorum, by an answer that is no older than the latest stall. */
@@ -117,17 +150,19 @@ export class Saver {
     this.paused = undefined;
   }
 
-  /** Goes on from the same device's saver in the page's other player, which is no press. */
-  takeOver(other: Saver): void {
-    if (other.unsettled !== undefined) this.want(other.unsettled);
-    const { epoch, rank, stamp, acknowledged, superseded, erased } = other;
-    Object.assign(this, { epoch, rank, stamp, acknowledged, superseded, erased });
-    [this.pressedAt, this.paused, this.resting] = [other.pressedAt, other.paused, other.resting];
+  /** The viewing has its id. Only a device's first continues `from` a kept place. */
+  onBegun(id: number, from: number | undefined): void {
+    const { device, isGlance } = this.options;
+    if (device.id === undefined) {
+      device.from = device.stored = from;
+      device.inherits = from !== undefined && !isGlance?.(from);
+    }
+    device.id = id;
   }
 
   /** An edge has given the store's time, by which later saves are dated. */
   onStamp(clock: number | undefined): void {
-    if (clock) this.stamp = { clock, ...this.moment };
+    this.stamp = stampOf(clock, this.environment) ?? this.stamp;
   }
 
   /** The frames from `first` to before `end`. */
@@ -141,8 +176,10 @@ export class Saver {
   }
 
   /** The student wants that place kept, even if another viewing has replaced it. */
-  endRest(): void {
+  keep(position: number): void {
     this.resting = false;
+    // It tells the save from a retry, which brings back no place that was replaced.
+    if (!this.options.playing()) this.device.from ??= position;
   }
 
   /** Answers that were held up in a `silence` are as old as those from before it. */
@@ -159,7 +196,8 @@ export class Saver {
     if (this.erased || this.restsAt(position)) return;
     const moved = this.resting && position !== (this.unsettled ?? this.acknowledged);
     if (moved && this.pressedAt === undefined) this.paused = undefined;
-    if (!this.resting && !this.options.playing()) this.paused ??= this.moment;
+    if (this.options.playing()) this.paused = undefined;
+    else if (!this.resting) this.paused ??= this.moment;
     this.resting = !this.options.playing();
     this.unsettled = position;
     this.wantedAt = this.sendAt = this.environment.now();
@@ -222,8 +260,15 @@ export class Saver {
       : this.environment.now();
   }
 
+  private takeOver(other: Saver): void {
+    if (other.unsettled !== undefined) this.want(other.unsettled);
+    const { epoch, rank, stamp, acknowledged, superseded, erased } = other;
+    Object.assign(this, { epoch, rank, stamp, acknowledged, superseded, erased });
+    [this.pressedAt, this.paused, this.resting] = [other.pressedAt, other.paused, other.resting];
+  }
+
   private get moment(): Moment {
-    return { at: this.environment.now(), wallTime: this.environment.wallTime?.() ?? 0 };
+    return momentOf(this.environment);
   }
 
   private since(then?: Moment): number | undefined {
@@ -233,7 +278,7 @@ export class Saver {
   }
 
   private get played(): PlayLog {
-    return (this.device.played ??= new PlayLog());
+    return (this.device.played ??= new PlayLog(this.options.recording));
   }
 
   private get claims(): boolean {

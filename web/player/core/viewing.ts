@@ -1,3 +1,4 @@
+import type { Saving } from "./departures.js";
 import type { Environment } from "./environment.js";
 import { Feed, type FeedListener, type Loss, type Notice } from "./feed.js";
 import { type BufferLimits, FrameBuffer } from "./frame-buffer.js";
@@ -65,8 +66,10 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
   from?: () => number | undefined;
   /** When the student asked to play, if that was before now. */
   actedAt?: number;
-  /** Of the page's other player, from which it goes on with no press. */
-  earlier?: Saver;
+  /** With no `frame`: the saved position is the latest place that is no glance. */
+  skipsGlances?: boolean;
+  /** Sends the save that is due over HTTP. False if that has failed. */
+  post?: (saver: Saver) => Promise<boolean>;
   speed: number;
   limits: BufferLimits;
   /** That of the viewing which the student has just left, and so their place in the cluster. */
@@ -86,7 +89,7 @@ export interface ViewingOptions extends Omit<SaverOptions, "playing"> {
  * One lecture, from play until its last save is settled. It decides what the feed asks for, what
  * the screen does and what is saved. Call `tick` often, and after every action and socket event.
  */
-export class Viewing implements FeedListener {
+export class Viewing implements FeedListener, Saving {
   readonly buffer: FrameBuffer;
   readonly place: Place;
   readonly playhead: Playhead;
@@ -124,6 +127,8 @@ export class Viewing implements FeedListener {
   private heldUntil = 0;
   /** Of the viewing that left this one its feed. */
   private missed: Frames[] = [];
+  /** No WebSocket can take its saves, and HTTP has not failed since that showed. */
+  private posts = false;
 
   constructor(
     private readonly environment: Environment,
@@ -135,8 +140,7 @@ export class Viewing implements FeedListener {
     this.feed = options.feed ?? new Feed(environment, routes, lecture.frames, this);
     this.feed.listener = this;
     this.saver = new Saver(environment, { ...options, playing: () => !this.paused });
-    if (options.earlier) this.saver.takeOver(options.earlier);
-    else this.saver.press();
+    if (!options.earlier) this.saver.press();
     this.place = new Place(this.saver, this.supply, routes.path);
     this.ladder =
       options.ladder ?? new Ladder(lecture.renditions ?? [], lecture.key_interval, routes.path);
@@ -208,6 +212,10 @@ export class Viewing implements FeedListener {
 
   get stopped(): boolean {
     return this.mode === "stopped";
+  }
+
+  get shownAny(): boolean {
+    return this.place.shownAny;
   }
 
   get lecture(): number {
@@ -307,11 +315,8 @@ export class Viewing implements FeedListener {
 
   /** For a student who goes to another place, and may want to come back. */
   keepPlace(): void {
-    this.saver.endRest();
-    if (!this.paused) return;
-    // It tells the save from a retry, which brings back no place that was replaced.
-    this.device.from ??= this.position;
-    this.place.save(this.position);
+    this.saver.keep(this.position);
+    if (this.paused) this.place.save(this.position);
   }
 
   /** For a page that may be about to vanish. */
@@ -414,8 +419,9 @@ export class Viewing implements FeedListener {
       waited_ms: this.log.waited(this.environment.now()),
       acknowledged: this.saver.stored,
     };
-    if (this.id === 0) return { ...play, reason: "start", device: this.options.device.id };
-    return { ...play, reason: "seek", viewing: this.id };
+    if (this.id !== 0) return { ...play, reason: "seek", viewing: this.id };
+    const skip_glances = this.options.skipsGlances || undefined;
+    return { ...play, reason: "start", device: this.device.id, skip_glances };
   }
 
   timeToCarry(rendition: number): number {
@@ -426,6 +432,7 @@ export class Viewing implements FeedListener {
     if (this.id === 0) this.onBegun(play, admitted);
     this.saver.onStamp(admitted.clock);
     this.missed = [];
+    this.posts = false;
     // After a switch the old frames stay until the new ones can take their place.
     if (play.feed === false || play.switching) return;
     this.supply.regain();
@@ -455,6 +462,10 @@ export class Viewing implements FeedListener {
   }
 
   onRefused(reason: Refusal, retry: number, cause?: Cause): void {
+    const { saver, options } = this;
+    this.posts = (reason === "unreachable" || reason === "replaced") && options.post !== undefined;
+    // The request may have carried a save.
+    if (this.posts && saver.unsettled !== saver.acknowledged) saver.onLinkChanged(true);
     const full = reason === "no_slot" || reason === "edge_full";
     const shrinks = full && this.awaitsAnswer && this.outgrowsPlace(this.jump?.rendition);
     if (full && !shrinks && this.id === 0 && this.feed.flowing && !this.paused)
@@ -474,10 +485,10 @@ export class Viewing implements FeedListener {
     }
     if (isFinal(reason)) {
       if (reason !== "replaced" && this.jump?.need === "optional") this.jump = undefined;
-      // The place outlasts a closing or a new recording, but only an edge that has admitted the
-      // viewing can still save it.
-      if (this.feed.edge !== undefined && !this.stopped) this.stop();
+      // The place outlasts a closing, but only an edge that has admitted the viewing can still save it.
+      if (this.posts || (this.feed.edge !== undefined && !this.stopped)) this.stop();
       else this.abandon();
+      if (this.posts) this.connectAt = this.backoff.afterFailure(SAVE_INTERVAL_MS);
       return this.options.onTrouble({ kind: "refused", reason, retrying: false });
     }
     if (this.jump?.need === "sharper") {
@@ -672,9 +683,8 @@ export class Viewing implements FeedListener {
     const continues = play.frame === undefined;
     // A lecture that is new to the student, or finished, begins at its first frame.
     if (continues) device.stored = frame > first ? frame : undefined;
-    else if (device.id === undefined) device.stored = from?.();
-    if (device.id === undefined) device.from = device.stored;
-    this.id = device.id = viewing;
+    this.saver.onBegun(viewing, continues ? device.stored : from?.());
+    this.id = viewing;
   }
 
   /** The screen goes on once its place is acknowledged, or goes back if the store cannot do that. */
@@ -1081,6 +1091,8 @@ export class Viewing implements FeedListener {
         awaited,
         seen: this.feed.reception.reportsSeen ? this.log.take() : undefined,
       });
+    } else if (this.posts) {
+      void this.options.post!(this.saver).then((answered) => (this.posts &&= answered));
     } else if (
       !this.feed.asking &&
       (this.jump || !this.supply.lost || this.connectAt < this.askAt)

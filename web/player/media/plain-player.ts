@@ -1,43 +1,29 @@
 import type Hls from "hls.js";
-import {
-  type Api,
-  continuable,
-  delay,
-  firstFrame,
-  HttpError,
-  type Lecture,
-  resumedAt,
-} from "../api.js";
-import { linkToCopy } from "../copies.js";
-import type { Offer, OtherPlaces } from "../core/other-places.js";
-import { Backoff } from "../core/pacing.js";
+import { delay, firstFrame, HttpError, type Lecture } from "../api.js";
+import { hasLostItsEdge, linkToCopy } from "../copies.js";
+import type { Offer } from "../core/other-places.js";
+import { Backoff, RateLimit } from "../core/pacing.js";
 import type { PlaceTrouble } from "../core/place.js";
 import { FRAMES_PER_SECOND, NORMAL_SPEED } from "../core/protocol.js";
-import type { Device, Saver } from "../core/saver.js";
-import { TOKEN_CHECK_MS } from "../session.js";
-import { messageForFinalError } from "../ui/messages.js";
+import type { Saver } from "../core/saver.js";
+import { CLOCKS, type Sitting } from "../sitting.js";
+import { messageForFinalError, STALL_WORTH_A_WORD_MS } from "../ui/messages.js";
 import { WORDS } from "../words/words.js";
+import { HeldBar } from "./held-bar.js";
 import type { HlsLibrary } from "./hls-library.js";
-import { PlainViewing } from "./plain-viewing.js";
 
 const RETRY_MS = 2000;
 const TICK_MS = 250;
+const STALL_WORTH_A_LOOK_MS = 1000;
 // The copies are being made, or another link will do.
 const NO_COPY_NOW = [409, 410];
 // hls.js would try every other size of picture first, under the same link.
 const LINK_REFUSED = [401, 403, 404, ...NO_COPY_NOW];
+// hls.js steps over gaps by itself, as at a lecture's start.
+const NUDGE_FRAMES = FRAMES_PER_SECOND;
 
 export interface PlainOptions {
-  /** Absent until the store has said where the student left off. */
-  frame?: number;
   playing: boolean;
-  /** The kept place from which it continues. */
-  from?: number;
-  /** The usual player's, if that has begun a viewing. This one goes on with it. */
-  earlier?: Saver;
-  others: OtherPlaces;
-  /** See `Save`. */
-  client?: number;
   /** The language of the captions that show, if any do. */
   captions?: string;
   library: HlsLibrary;
@@ -52,45 +38,49 @@ export interface PlainOptions {
   onReplaced: () => void;
 }
 
-/** Plays HLS in the browser's own player, where Convoy's cannot run. */
+/** Plays HLS in the browser's own player, where Convoy's cannot run, and tells the sitting of it. */
 export class PlainPlayer {
   private hls?: Hls;
-  /** The video cannot be asked or told anything meanwhile, so `options` has its state. */
+  /** The video cannot be asked or told anything meanwhile, so `options` and the sitting have its state. */
   private loading = true;
   /** The video is being told to play on after a load, which is no press. */
   private goingOn = false;
-  private viewing: PlainViewing;
+  /** Where the video was last put, by the student or by this player. */
+  private placedAt = 0;
+  /** While it is in use. Once it is given up, `run` goes on with another. */
+  private link?: { address: string; giveUp: (atOnce: boolean) => void; doubted?: boolean };
+  private moved = { to: 0, at: 0 };
+  private readonly bar: HeldBar;
+  private readonly lookUps = new RateLimit(3, 4000);
 
   constructor(
     private readonly video: HTMLVideoElement,
-    private readonly api: Api,
-    public lecture: Lecture,
+    private readonly sitting: Sitting,
     private readonly options: PlainOptions,
   ) {
     const { signal } = options;
-    const { earlier } = options;
-    const device = earlier?.device ?? { lastSequence: 0 };
-    if (device.id === undefined) device.from = continuable(lecture, options.from);
-    this.viewing = this.beginViewing(device);
-    if (earlier) this.saver.takeOver(earlier);
-    else if (options.playing) this.saver.press();
-    video.addEventListener("play", () => this.goingOn || this.saver.press(), { signal });
+    this.bar = new HeldBar(video);
+    sitting.playing = () => !this.paused;
+    this.follow();
+    video.addEventListener("play", () => this.onPlay(), { signal });
     video.addEventListener("timeupdate", () => this.follow(), { signal });
     video.addEventListener("seeking", () => this.onSeeking(), { signal });
-    video.addEventListener("pause", () => this.savePlace(), { signal });
+    video.addEventListener("pause", () => (this.bar.onPause(), this.savePlace()), { signal });
     for (const type of ["play", "pause", "ended", "playing"])
       video.addEventListener(type, () => options.onEvent(type), { signal });
     video.addEventListener("loadedmetadata", () => this.onLoaded(), { signal });
-    const renewals = setInterval(() => api.renewTokenIfExpiring(), TOKEN_CHECK_MS);
-    const ticks = setInterval(options.onTick, TICK_MS);
+    const ticks = window.setInterval(() => this.tick(), TICK_MS);
     signal.addEventListener("abort", () => {
-      clearInterval(renewals);
       clearInterval(ticks);
       this.follow();
-      this.viewing.stop(this.position);
+      sitting.close();
       this.detach();
     });
     void this.run();
+  }
+
+  get lecture(): Lecture {
+    return this.sitting.lecture;
   }
 
   get paused(): boolean {
@@ -99,29 +89,28 @@ export class PlainPlayer {
 
   /** A frame of the lecture. The video's own times begin at its trim. */
   get position(): number {
-    if (this.loading) return this.options.frame ?? firstFrame(this.lecture);
+    if (this.loading) return this.sitting.start;
     const { lecture, video } = this;
     const frame = firstFrame(lecture) + Math.round(video.currentTime * FRAMES_PER_SECOND);
     return video.ended ? lecture.frames : Math.min(frame, lecture.frames);
   }
 
-  /** The position, unless that is still to be looked up. */
+  /** The position, if the student has played to it or chosen it. Otherwise the store decides. */
   get ownPlace(): number | undefined {
-    return this.options.frame === undefined ? undefined : this.position;
+    return this.sitting.chosen === undefined ? undefined : this.position;
   }
 
-  get saver(): Saver {
-    return this.viewing.saver;
+  get saver(): Saver | undefined {
+    return this.sitting.posted?.saver;
   }
 
   get placeTrouble(): PlaceTrouble | undefined {
-    return this.saver.trouble;
+    return this.saver?.trouble;
   }
 
   /** The student's other places, the latest first. */
   get offers(): Offer[] {
-    const { acknowledged = this.position, device } = this.saver;
-    return this.options.others.offers(acknowledged, device.id, device.from);
+    return this.sitting.offers(this.saver?.acknowledged ?? this.ownPlace ?? this.sitting.start);
   }
 
   get captions(): string | undefined {
@@ -129,48 +118,48 @@ export class PlainPlayer {
     return Array.from(this.video.textTracks).find(({ mode }) => mode === "showing")?.language;
   }
 
+  startAt(frame: number): void {
+    this.seek(frame);
+  }
+
   seek(frame: number): void {
-    this.options.frame = frame;
-    if (this.loading) return this.savePlace();
     this.follow();
-    this.video.currentTime = this.wantedTime;
-    this.onSeeking();
+    this.sitting.startAt(frame);
+    this.goToStart();
+    this.savePlace();
   }
 
   savePlace(): void {
     this.follow();
-    if (this.ownPlace !== undefined) this.viewing.save(this.position);
+    this.sitting.posted?.savePlace();
   }
 
   /** After an erasure. */
   saveAgain(): void {
-    this.saver.press();
-    this.savePlace();
+    this.follow();
+    this.sitting.posted?.claimPlace();
   }
 
-  /** Another viewing begins there, so the place that is left is kept too. */
   takeOffer(frame: number): void {
     this.follow();
-    this.saver.endRest();
-    // It tells the save from a retry, which brings back no place that was replaced.
-    if (this.paused && this.saver.acknowledged !== undefined)
-      this.saver.device.from = this.position;
-    this.viewing.stop(this.position);
-    this.options.others.leaveViewing();
-    this.viewing = this.beginViewing({ lastSequence: 0, from: frame });
-    this.saver.press();
-    this.seek(frame);
+    this.sitting.takeOffer(frame);
+    this.press();
+    this.goToStart();
   }
 
-  /** For the usual player, which goes on with this viewing. */
-  handOver(): Saver {
+  /** For a student who may have watched somewhere else since this page last saved. */
+  checkPlaces(): void {
+    if (this.paused && this.lookUps.take(performance.now())) void this.lookUpPlaces();
+  }
+
+  /** The student has pressed Play. */
+  press(): void {
+    (this.sitting.posted ?? this.sitting.postFor()).saver.press();
     this.follow();
-    this.viewing.stop(this.position, { takenOver: true });
-    return this.saver;
   }
 
   async play(): Promise<void> {
-    if (this.paused) this.saver.press();
+    if (this.paused) this.press();
     this.options.playing = true;
     if (!this.loading) await this.video.play();
   }
@@ -181,35 +170,66 @@ export class PlainPlayer {
     this.savePlace();
   }
 
-  private beginViewing(device: Device): PlainViewing {
-    const { client, others } = this.options;
-    const viewing: PlainViewing = new PlainViewing(this.api, this.lecture.id, {
-      device,
-      client,
-      playing: () => !this.paused,
-      onPlaces: (places, first) => viewing === this.viewing && others.learn(places, first),
-    });
-    return viewing;
+  private onPlay(): void {
+    // The browser's controls may hold the bar before any press, and then never play.
+    const fromTheBar = this.bar.letGo() && this.saver !== undefined;
+    if (!fromTheBar && !this.goingOn) this.press();
+    void this.confirmStart();
   }
 
   private follow(): void {
-    if (this.loading || this.video.seeking) this.viewing.onJumped(this.position);
-    else this.viewing.onPlayed(this.position);
+    const { posted, asked } = this.sitting;
+    // What plays while the store is asked counts once the start is confirmed.
+    if (asked === undefined) return;
+    if (this.loading || this.video.seeking) posted?.onJumped(this.position);
+    else posted?.onPlayed(this.position);
   }
 
   private onSeeking(): void {
-    this.viewing.onJumped(this.position);
+    if (this.loading) return;
+    const { position } = this;
+    if (Math.abs(position - this.placedAt) > NUDGE_FRAMES)
+      this.sitting.startAt((this.placedAt = position));
+    this.sitting.posted?.onJumped(position);
     this.savePlace();
   }
 
-  private get wantedTime(): number {
-    return Math.max((this.options.frame ?? 0) - firstFrame(this.lecture), 0) / FRAMES_PER_SECOND;
+  private timeOf(frame: number): number {
+    return (frame - firstFrame(this.lecture)) / FRAMES_PER_SECOND;
+  }
+
+  private goToStart(): void {
+    this.placedAt = this.sitting.start;
+    if (!this.loading) this.video.currentTime = this.timeOf(this.placedAt);
+    this.sitting.posted?.onJumped(this.placedAt);
+  }
+
+  /** False if the store has not answered. */
+  private async lookUpPlaces(): Promise<boolean> {
+    const start = await this.sitting.lookUp(NORMAL_SPEED).catch(() => undefined);
+    return start?.places !== undefined;
+  }
+
+  /** The student may have gone on elsewhere since the page learnt their place. False if that is unknown. */
+  private async confirmStart(): Promise<boolean> {
+    const { sitting, options } = this;
+    if (sitting.chosen === undefined && !(await this.lookUpPlaces())) {
+      if (sitting.chosen === undefined) this.link?.giveUp(true);
+      return sitting.chosen !== undefined;
+    }
+    if (sitting.asked !== undefined || options.signal.aborted) return true;
+    // Only a play continues from it.
+    if (this.paused && (this.loading || this.position === this.placedAt)) return true;
+    sitting.startAt(sitting.start, sitting.from);
+    if (sitting.start !== this.placedAt) this.goToStart();
+    sitting.posted?.onJumped(this.placedAt);
+    this.follow();
+    return true;
   }
 
   private onLoaded(): void {
     this.loading = false;
-    this.video.currentTime = this.wantedTime;
-    this.viewing.onJumped(this.position);
+    this.goToStart();
     for (const track of Array.from(this.video.textTracks))
       if (track.language === this.options.captions) track.mode = "showing";
     if (!this.options.playing) return;
@@ -219,26 +239,56 @@ export class PlainPlayer {
     this.video.play().then(done, done);
   }
 
+  private tick(): void {
+    const { sitting } = this;
+    this.bar.tick();
+    if (sitting.asked === undefined && this.paused && sitting.start !== this.placedAt)
+      this.goToStart();
+    this.watchForStall();
+    this.options.onTick();
+  }
+
+  /** hls.js would go on asking an edge that has failed for half a minute. */
+  private watchForStall(): void {
+    const { link, position } = this;
+    const now = performance.now();
+    if (this.paused || !link || position !== this.moved.to) this.moved = { to: position, at: now };
+    const stalled = now - this.moved.at;
+    if (stalled > STALL_WORTH_A_WORD_MS) {
+      this.options.onTrouble(WORDS.stalled);
+      this.moved.at = now;
+    }
+    if (!link || link.doubted || stalled < STALL_WORTH_A_LOOK_MS) return;
+    link.doubted = true;
+    void hasLostItsEdge(this.sitting.api, this.lecture.id, link.address).then(async (lost) => {
+      if (lost) return link.giveUp(true);
+      await delay(RETRY_MS);
+      link.doubted = false;
+    });
+  }
+
   /** After each failure it goes on with a new link, as the last may have expired or lost its edge. */
   private async run(): Promise<void> {
-    const { api, lecture, options } = this;
-    const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
+    const { sitting, lecture, options } = this;
+    const { api } = sitting;
+    const backoff = new Backoff(CLOCKS);
     while (!options.signal.aborted) {
+      let wait = RETRY_MS;
       try {
         const link = await linkToCopy(api, lecture.id, "hls");
         const { token } = api;
         const latest = await api.json<Lecture>(`lectures/${lecture.id}`);
         options.signal.throwIfAborted();
         if (latest.recording !== lecture.recording) return options.onReplaced();
-        this.lecture = latest;
-        if (options.frame === undefined) await this.lookUpPlace();
-        if (options.frame === undefined) options.onPlaceUnknown();
-        else {
+        sitting.lecture = latest;
+        const known = (this.paused && sitting.placesKnown) || (await this.confirmStart());
+        options.signal.throwIfAborted();
+        if (known) {
           options.onLinked();
-          await this.playUntilFailure(link);
+          if (await this.playUntilFailure(link)) wait = 0;
           // A link ends with its token, and the next token is here already.
           if (token !== api.token) continue;
-        }
+        } else options.onPlaceUnknown();
       } catch (error) {
         if (options.signal.aborted) return;
         const status = error instanceof HttpError ? error.status : 0;
@@ -247,48 +297,41 @@ export class PlainPlayer {
         // The page may soon bring another token. A lecture may open again at any time.
         if (final !== undefined && status !== 401) options.playing = false;
       }
-      await delay(backoff.afterFailure(RETRY_MS) - performance.now());
+      await delay(backoff.afterFailure(wait) - performance.now());
     }
   }
 
-  private async lookUpPlace(): Promise<void> {
-    const { api, lecture, options } = this;
-    const { places } = await api.start(lecture.id, NORMAL_SPEED);
-    options.signal.throwIfAborted();
-    if (!places || options.frame !== undefined) return;
-    options.frame = resumedAt(lecture, places[0]?.frame);
-    this.saver.device.from = continuable(lecture, places[0]?.frame);
-    options.others.learn(places, false);
-  }
-
-  private async playUntilFailure(link: string): Promise<void> {
-    const { video, options } = this;
+  /** True if the next link should be tried at once. */
+  private async playUntilFailure(address: string): Promise<boolean> {
+    const { video, sitting, options } = this;
     const Player = await options.library.load();
     options.signal.throwIfAborted();
-    await new Promise((failed) => {
-      video.onerror = failed;
-      if (!Player) return void (video.src = link);
+    const atOnce = await new Promise<boolean>((giveUp) => {
+      this.link = { address, giveUp };
+      video.onerror = () => giveUp(false);
+      if (!Player) return void (video.src = address);
       // A worker would need an exception in the page's security policy.
-      this.hls = new Player({ startPosition: this.wantedTime, enableWorker: false });
+      this.hls = new Player({ startPosition: this.timeOf(sitting.start), enableWorker: false });
       this.hls.on(Player.Events.ERROR, (_, { fatal, response }) => {
-        if (fatal || LINK_REFUSED.includes(response?.code ?? 0)) failed(undefined);
+        if (fatal || LINK_REFUSED.includes(response?.code ?? 0)) giveUp(false);
       });
-      this.hls.loadSource(link);
+      this.hls.loadSource(address);
       this.hls.attachMedia(video);
     });
+    // The video may be the next player's by now.
+    options.signal.throwIfAborted();
     video.defaultPlaybackRate = video.playbackRate;
-    Object.assign(options, {
-      frame: this.position,
-      playing: !this.paused,
-      captions: this.captions,
-    });
+    this.follow();
+    if (sitting.asked !== undefined) sitting.startAt(this.position, sitting.from);
+    Object.assign(options, { playing: !this.paused, captions: this.captions });
     this.detach();
+    return atOnce;
   }
 
   private detach(): void {
     this.loading = true;
     this.hls?.destroy();
-    this.hls = undefined;
+    this.hls = this.link = undefined;
     this.video.removeAttribute("src");
     this.video.load();
   }

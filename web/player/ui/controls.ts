@@ -151,7 +151,7 @@ export class Controls implements Commands {
     this.volume.valueAsNumber = muted ? 0 : volume;
     this.volume.style.setProperty("--played", `${this.volume.valueAsNumber * 100}%`);
     this.placeNotice.render(plain ?? session);
-    this.offers.render(offers, session);
+    this.offers.render(offers, plain ?? session);
     this.copyButtons.render(api, (plain ?? session)?.lecture);
     if (flags.reading && presentation) this.contents.render(session!, presentation.captions);
     if (session) return this.renderLecture(session);

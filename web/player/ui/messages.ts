@@ -13,6 +13,8 @@ const WHILE_RETRYING: Record<string, string> = {
 };
 
 /** `reason` is the refusal's cause, if it names one. */
+export const STALL_WORTH_A_WORD_MS = 8000;
+
 export function messageForRefusal(reason: string, retrying: boolean): string {
   // The student had access when it loaded. To a course's token, a removed lecture is forbidden.
   if (reason === "not_found" || reason === "forbidden") return WORDS.notFound;

@@ -28,7 +28,7 @@ export class Offers {
     toggle.onclick = () => this.flip();
   }
 
-  render(offers: Offer[], session: Session | undefined): void {
+  render(offers: Offer[], playback: Pick<Session, "checkPlaces"> | undefined): void {
     this.offers = offers;
     const { open } = this;
     setAttribute(this.toggle, "aria-expanded", String(open));
@@ -44,7 +44,7 @@ export class Offers {
     const now = performance.now();
     if (open && now < this.checkAt) return;
     this.checkAt = now + SAVE_INTERVAL_MS;
-    if (open) session?.checkPlaces();
+    if (open) playback?.checkPlaces();
   }
 
   private get open(): boolean {

@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Locator } from "playwright-core";
 import { Cluster, CONVOY } from "./cluster.js";
 import { assertAccessible, ingestAlgebra } from "./study.js";
-import { chromiumOnly, launchBrowser, type PageOptions, Viewer } from "./viewer.js";
+import { chromiumOnly, launchBrowser, type PageOptions, until, Viewer } from "./viewer.js";
 
 const HEBREW = "מבוא ל-C++!";
 
@@ -118,6 +118,57 @@ test("it shows how far the student is, on another device too, and offers to cont
   assert.deepEqual(await phone.runStarts(), [45 * 25]);
 });
 
+test("a look at a search result is not the student's progress", async (t) => {
+  const laptop = await open(t, { student: "gil", query: `?lecture=${algebra}` });
+  await laptop.play();
+  await laptop.page.evaluate(() => (player.playbackRate = 2));
+  await laptop.until(() => player.currentTime > 31);
+  await laptop.page.evaluate(() => (player.pause(), (player.currentTime = 35)));
+  await laptop.pauseAndSave();
+  const look = await open(t, { student: "gil", query: `?lecture=${algebra}&t=50` });
+  await look.play();
+  await look.pauseAndSave();
+  await look.page.locator("#home").click();
+  const phone = await open(t, { student: "gil" });
+  for (const { page } of [look, phone])
+    await page.locator("#begun").getByText("0:25 left").waitFor();
+  await phone.page.locator("#begun a").click();
+  await phone.watch(1);
+  assert.deepEqual(await phone.runStarts(), [35 * 25]);
+});
+
+test("a page that stays in view learns of another device, also in a last second", async (t) => {
+  const script = `const every = setInterval;
+    window.setInterval = (run, period) => period === 20000 ? (window.refresh = run) : every(run, period)`;
+  const { page } = await open(t, { student: "hugo", script });
+  await until(page, () =>
+    performance.getEntriesByType("resource").some(({ name }) => name.includes("/places?")),
+  );
+  const phone = await open(t, { student: "hugo", query: `?lecture=${algebra}` });
+  await phone.play();
+  await phone.page.evaluate(() => (player.pause(), (player.currentTime = 59.6)));
+  await phone.pauseAndSave();
+  await page.evaluate("refresh()");
+  await page.locator("#begun").getByText("0:01 left").waitFor();
+});
+
+test("the panel has no tab for what the lecture lacks", async (t) => {
+  const { page } = await open(t, { course: "18" });
+  await page.getByText("Of another course").click();
+  await page.locator("#frame.has-contents").press("t");
+  await page.locator("#transcript-tab").waitFor();
+  assert(await page.locator("#chapters-tab").isHidden());
+});
+
+test("on a phone that lies on its side, the panel's names fit in Spanish", async (t) => {
+  const { page } = await open(t, { query: `?lecture=${algebra}&lang=es` });
+  await page.setViewportSize({ width: 568, height: 320 });
+  await page.locator("#frame.has-contents").press("t");
+  await page.locator("#chapters-tab").waitFor();
+  for (const tab of await page.locator("#tabs [aria-pressed]").all())
+    assert(await tab.evaluate(({ scrollWidth, clientWidth }) => scrollWidth <= clientWidth));
+});
+
 test("it offers to continue a lecture that lies beyond the first page", async (t) => {
   const options = { student: "bea", course: "long" };
   const viewer = await open(t, { ...options, query: "?lecture=100055" });
@@ -192,6 +243,8 @@ test(
   chromiumOnly("a slow double click"),
   async (t) => {
     const { page } = await open(t, { course: "long" });
+    // Unlike a click, a press does not wait for the button to show.
+    await page.locator("#more").waitFor();
     await page.locator("#more").press("Enter");
     await page.locator("#lectures li:nth-child(49) a[href$='100048']:focus").waitFor();
     await page.reload();

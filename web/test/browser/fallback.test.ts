@@ -272,6 +272,14 @@ test("it needs nothing more from the player's own edge after a WebSocket has fai
   await until(page, "player.plain && player.currentTime > 1");
 });
 
+test("it needs nothing more from the player's own edge once the page has been idle", async (t) => {
+  const { page } = await open(t, "olga", `window.allowed = true; ${NO_SOCKETS}`);
+  await until(
+    page,
+    `performance.getEntriesByType("resource").some(({ name }) => /hls\\.js/.test(name))`,
+  );
+});
+
 async function storedFrames({ page }: Viewer): Promise<number[]> {
   // On a crowded machine the store may be too slow for one look.
   await until(

@@ -6,13 +6,15 @@ import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Start } from "../../player/api.js";
 import { Cluster } from "./cluster.js";
-import { chromiumOnly, launchBrowser, PATIENCE_MS, Viewer } from "./viewer.js";
+import { chromiumOnly, launchBrowser, PATIENCE_MS, until, Viewer } from "./viewer.js";
 
 const CAPTIONS = "WEBVTT\n\n00:00.000 --> 00:30.000\nAn early cue\n";
 
 // The page's viewings tell of a minute's play, and so none is a glance.
+// Once a page has set `playedAll`, they also tell of having played all from the start.
 const LONG_VIEWINGS = `const write = JSON.stringify;
-  JSON.stringify = (value) => write(value, (name, field) => (name === "played" ? 1500 : field))`;
+  JSON.stringify = (value) => write(value, (name, field) =>
+    name === "played" ? 1500 : name === "runs" && field && window.playedAll ? [0, field.at(-1)] : field)`;
 
 let cluster: Cluster;
 let browser: Browser;
@@ -213,6 +215,10 @@ test("a place that was passed or put away waits behind the bookmark", async (t) 
   await leaveOffAt(viewer, 300);
   await page.reload();
   await leaveOffAt(viewer, 600);
+  assert(await opensWithOffers(), "what follows 5:00 was never played");
+  await page.evaluate("window.playedAll = true");
+  await viewer.play();
+  await viewer.pauseAndSave();
   assert(!(await opensWithOffers()), "5:00 has been passed");
   await leaveOffAt(viewer, 60);
   assert(await opensWithOffers(), "10:00 lies ahead");
@@ -221,6 +227,36 @@ test("a place that was passed or put away waits behind the bookmark", async (t) 
   await bookmark.click();
   await page.getByRole("button", { name: "Continue from 10:00" }).click();
   await viewer.until(() => player.currentTime > 600);
+});
+
+test("a link's moment that has played does not come back with its lecture", async (t) => {
+  const viewer = await embed(t, `lecture="3" token="${await newToken()}"`);
+  const { page } = viewer;
+  const change = async (id: number): Promise<void> => {
+    await page.evaluate((id) => player.setAttribute("lecture", String(id)), id);
+    await until(page, `player.session?.lecture.id === ${id}`);
+  };
+  await page.evaluate(() => history.replaceState(null, "", "?t=10"));
+  await change(4);
+  await viewer.play();
+  await page.evaluate(() => (player.currentTime = 60));
+  const place = await viewer.pauseAndSave();
+  await change(3);
+  await change(4);
+  assert.equal(await page.evaluate(() => player.currentTime), place);
+});
+
+test("a page that writes the same lecture and server again does not stop it", async (t) => {
+  const viewer = await embed(
+    t,
+    `lecture="3" server="${cluster.origin}" token="${await newToken()}"`,
+  );
+  await viewer.play();
+  const goesOn = await viewer.page.evaluate(() => {
+    for (const name of ["lecture", "server"]) player.setAttribute(name, player.getAttribute(name)!);
+    return !player.paused;
+  });
+  assert(goesOn);
 });
 
 test("a reload of the catalogue goes on from the place, once a link's moment has played", async (t) => {
@@ -478,12 +514,16 @@ async function assertNothingOldShows({ page }: Viewer): Promise<void> {
   assert.equal(opacity, "0");
 }
 
-test("a seek to the end leaves no old picture or caption", async (t) => {
+test("a seek to the end shows the last picture, and no old one or its caption", async (t) => {
   const viewer = await embed(t, `lecture="${lecture}" token="${await newToken()}"`);
   await viewer.play();
   await viewer.page.getByText("An early cue").waitFor();
+  for (const edge of ["edge-1", "edge-2"]) await cluster.kill(edge, "SIGSTOP");
   await viewer.page.keyboard.press("End");
   await assertNothingOldShows(viewer);
+  for (const edge of ["edge-1", "edge-2"]) await cluster.kill(edge, "SIGCONT");
+  await until(viewer.page, "player.presentation.painted === player.duration * 25 - 1");
+  await viewer.page.locator("#frame:not(.outdated)").waitFor();
   await viewer.page.getByText("Watch again").click();
   await viewer.page.getByText("An early cue").waitFor();
 });

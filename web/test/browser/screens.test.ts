@@ -183,7 +183,7 @@ test("a paused player does not hide what was watched on another device since", a
   await progressOf(laptop, brief).getByText("Watched", { exact: true }).waitFor();
 });
 
-test("four looks at other moments leave the place that was watched to on offer", async (t) => {
+test("four looks at other moments leave the place that was watched to, where the page opens", async (t) => {
   const viewer = await open(t, `lecture=${algebra}`);
   const place = Math.floor(await playUntil(viewer, 31));
   for (const moment of [1, 6, 11, 16]) {
@@ -191,7 +191,7 @@ test("four looks at other moments leave the place that was watched to on offer",
     await playUntil(viewer, moment + 1);
   }
   await follow(viewer, `lecture=${algebra}`);
-  await viewer.page.getByRole("button", { name: `Continue from 0:${place}` }).click();
+  await viewer.page.getByText(`Play from 0:${place}`).click();
   await viewer.until((time) => painted.some(({ frame }) => frame >= 25 * time), place);
 });
 

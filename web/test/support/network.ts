@@ -233,8 +233,8 @@ export class Connection implements Socket {
   }
 
   private answerPlay(play: PlayMessage): void {
-    const { stored = 0 } = this.network;
-    const { request, frame = stored < LECTURE.frames ? stored : 0 } = play;
+    const stored = this.network.store.continuation(play.skip_glances);
+    const { request, frame = stored! < LECTURE.frames ? stored! : 0 } = play;
     const needsNoSlot = play.feed === false && this.edge.refusal === "no_slot";
     const fits = play.feed === false || (this.booked && this.booked.rendition === play.rendition);
     const refusal = this.edge.full && !fits ? "edge_full" : this.edge.refusal;
@@ -244,7 +244,7 @@ export class Connection implements Socket {
     const viewing =
       play.reason === "start" ? (play.device ?? this.network.beginViewing()) : play.viewing!;
     this.viewing = viewing;
-    if (play.reason === "start") this.beganAt = play.frame ?? this.network.stored;
+    if (play.reason === "start") this.beganAt = play.frame ?? stored;
     this.say({
       type: "admitted",
       request,

@@ -5,7 +5,7 @@ import { setImmediate as promisesSettled } from "node:timers/promises";
 import { Api, type Credentials, type Lecture } from "../../player/api.js";
 import { Departures } from "../../player/core/departures.js";
 import { DEFAULT_LIMITS } from "../../player/core/frame-buffer.js";
-import type { PlayerMessage } from "../../player/core/protocol.js";
+import type { PlayerMessage, Save } from "../../player/core/protocol.js";
 import { PageSockets } from "../../player/page-sockets.js";
 import { Session, type SessionOptions } from "../../player/session.js";
 import {
@@ -20,6 +20,12 @@ import {
 
 export function tokenOf(student: string, serial = 1): string {
   return `header.${btoa(JSON.stringify({ sub: student, jti: serial }))}.signature`;
+}
+
+/** Call before importing anything that has words for the student. */
+export function speakEnglish(): void {
+  Object.assign(globalThis, { location: {}, document: { documentElement: { lang: "en" } } });
+  globalThis.navigator ??= { languages: [] } as unknown as Navigator;
 }
 
 /** Chromium's rule: handshakes wait longer the more have failed in the last two to four minutes. */
@@ -51,6 +57,8 @@ export class Page extends Network {
   route = routeTo("a", "b");
   mapless = false;
   readonly fetched: { edge: string; at: number }[] = [];
+  readonly posts: (Save & { at: number })[] = [];
+  refusesSockets = false;
   readonly troubles: Parameters<SessionOptions["onTrouble"]>[0][] = [];
   private departures = new Departures();
   private sockets = new PageSockets();
@@ -87,7 +95,11 @@ export class Page extends Network {
     return token === this.validToken || atob(token.split(".")[1] ?? "").includes("jti");
   }
 
-  async open(frame?: number, credentials = this.credentials): Promise<Session> {
+  async open(
+    frame?: number,
+    credentials = this.credentials,
+    more: Partial<SessionOptions> = {},
+  ): Promise<Session> {
     let session: Session | undefined;
     const opening = Session.open(new Api(new URL("http://a/"), credentials), {
       lecture: LECTURE.id,
@@ -98,6 +110,7 @@ export class Page extends Network {
       sockets: this.sockets,
       onTick() {},
       onTrouble: (trouble) => this.troubles.push(trouble),
+      ...more,
     }).then((opened) => (session = opened));
     do await this.run(50);
     while (!session && this.now() < this.fetched.at(-1)!.at + 1000);
@@ -139,17 +152,29 @@ export class Page extends Network {
     return id;
   }
 
-  private fetch(url: string, { headers, signal }: RequestInit): Promise<Response> {
+  private fetch(
+    url: string,
+    { headers, signal, method, body: sent }: RequestInit,
+  ): Promise<Response> {
     const [host, path] = partsOf(url);
     this.fetched.push({ edge: host, at: this.now() });
     const retired = this.retired.has(host);
     const { state, saveFailure } = retired ? new Edge(host) : this.edge(host);
-    const valid = this.accepts(new Headers(headers).get("Authorization")!.replace("Bearer ", ""));
-    const places = saveFailure === "no_quorum" ? undefined : this.store.places;
+    const token = new Headers(headers).get("Authorization")?.replace("Bearer ", "");
+    const valid = token === undefined || this.accepts(token);
+    const quorum = saveFailure !== "no_quorum";
+    const places = quorum ? this.store.offered : undefined;
     const time = Math.floor((Date.now() + this.edgeClockLead) / 1000);
-    const start = { route: this.route, mapless: this.mapless, places, time };
-    const body = path.includes("/start") ? start : this.lecture;
-    const status = retired ? 404 : valid ? 200 : 401;
+    const start = { route: this.route, mapless: this.mapless, places, time, clock: this.now() };
+    let body: unknown = path.includes("/start") ? start : this.lecture;
+    if (path.endsWith("/copies")) body = { hls: "copies/link" };
+    const status = retired ? 404 : !valid ? 401 : method === "POST" && !quorum ? 503 : 200;
+    if (method === "POST") {
+      const save = JSON.parse(sent as string) as Save;
+      this.posts.push({ ...save, at: this.now() });
+      if (status === 200 && state === "well")
+        body = this.store.save(Number(path.split("viewing=")[1]), save, false);
+    }
     const response = {
       ok: status === 200,
       status,
@@ -193,7 +218,7 @@ function socketsOf(page: Page): unknown {
       turns.set(host, this.queue);
       this.shake = () => {
         if (this.readyState !== 0) return;
-        const valid = page.accepts(token);
+        const valid = page.accepts(token) && !page.refusesSockets;
         const connection = page.dial(edge, (valid && first) || beat, {
           opened: () => this.onOpen(),
           received: (data) => {

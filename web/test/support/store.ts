@@ -20,6 +20,20 @@ export class Store {
     return this.places.map(({ frame }) => frame);
   }
 
+  /** As `start` gives them. */
+  get offered(): KeptPlace[] {
+    return this.places.map((place) => {
+      let end = place.frame;
+      while (this.played.has(end)) end++;
+      return end > place.frame ? { ...place, played_to: end } : place;
+    });
+  }
+
+  /** Where a play with no frame continues. */
+  continuation(skipsGlances = false): number | undefined {
+    return (this.places.find(({ glance }) => skipsGlances && !glance) ?? this.places[0])?.frame;
+  }
+
   frameOf(viewing: number): number | undefined {
     return this.places.find((place) => place.viewing === viewing)?.frame;
   }
