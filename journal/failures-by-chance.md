@@ -123,3 +123,12 @@ We first took it for that twin renamed, which an independent tester (a model) no
 | `ErasureOnDisk.LeavesNoTraceOfAStudentWhosePlacesHadExpired` | 13 times of 1,200 on crowded cores | By reading, its last look met a file that a compaction was deleting, which counts as a trace | It closes the disk before that look, and passed 2,880 of 2,880 |
 
 We found the second by running 2,066 quick tests six times each. Both assert what they did before.
+
+## Browsers at twice CI's density
+
+After [the player's cure](bugs/two-stalls-shrink-the-picture.md), the files that do not listen to sound ran twice, 16 at once on eight cores. Two tests failed, once each.
+
+| Test | Cause | Change |
+|---|---|---|
+| "WebKit is heard…" | It counts tenths of a second with the tone, and so is judged on the clock. Its file was not among those with cores of their own | It is now |
+| "a click on a lecture outlasts a refresh" | The click was lost. By reading, a trouble appeared above the table during the 2.5 s press, and moved the button from under the pointer | The test pins the table to the window. Rows that a refresh replaces or reorders would still lose the click |

@@ -104,6 +104,10 @@ test("a link outlasts a failing network, and a reload meanwhile", async () => {
 test("a click on a lecture outlasts a refresh", async () => {
   const page = await browser.newPage();
   await signIn(page, "--monitor", "viewer");
+  // A trouble that came or went above the table would move the button from under the pointer.
+  await page.locator("#lectures").evaluate((rows) => {
+    rows.closest("table")!.style.cssText = "position: fixed; top: 0; left: 0; z-index: 1";
+  });
   const button = page.locator("#lectures button").first();
   const lecture = await button.textContent();
   await page.locator("#lecture").fill("77");
