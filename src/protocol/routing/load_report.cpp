@@ -77,11 +77,12 @@ LoadReport summarise_load(Duration clock, const NodeLoad& load,
     count(stream, report);
   }
   const std::uint32_t small = viewers / kSmallGroupDivisor;
-  std::map<RouteKey, Tally> tallies;
+  // Phases go by a lecture's length, and its old recording's streams may outlast a trim.
+  std::map<std::pair<RouteKey, Frame>, Tally> tallies;
   for (const StreamSample& stream : streams) {
     if (stream.lecture_frames == 0 || at_most[stream.group.lecture % at_most.size()] <= small)
       continue;
-    Tally& tally = tallies[stream.route_key()];
+    Tally& tally = tallies[{stream.route_key(), stream.lecture_frames}];
     tally.viewers += stream.viewers;
     tally.load.group = stream.group;
     tally.load.zone = stream.zone;
@@ -94,8 +95,12 @@ LoadReport summarise_load(Duration clock, const NodeLoad& load,
   }
 
   std::vector<Tally*> busiest;
-  for (auto& [group, tally] : tallies) {
-    if (tally.viewers > small) busiest.push_back(&tally);
+  for (auto& [key, tally] : tallies) {
+    if (tally.viewers <= small) continue;
+    const bool same_group = !busiest.empty() && busiest.back()->load.group == tally.load.group &&
+                            busiest.back()->load.zone == tally.load.zone;
+    if (!same_group) busiest.push_back(&tally);
+    if (tally.viewers > busiest.back()->viewers) busiest.back() = &tally;
   }
   std::ranges::stable_sort(busiest, std::greater{}, &Tally::viewers);
   busiest.resize(std::min(busiest.size(), kReportedGroups));

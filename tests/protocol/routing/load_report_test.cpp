@@ -59,6 +59,16 @@ TEST(LoadReport, NamesClassesAndTheNewestCrowdOverTheLink) {
   EXPECT_EQ(heard.groups[0].rush.viewers, 2 * kSmallestClass);
 }
 
+TEST(LoadReport, TellsOfTheBusierRecordingOfALectureThatWasJustTrimmed) {
+  std::vector<StreamSample> streams = scattered(100, 1);
+  streams.push_back({.lecture_frames = kFrames / 2, .viewers = 20});
+  const auto heard = control::decode(control::encode(summarise_load(5s, {}, streams)));
+  ASSERT_TRUE(heard);
+  ASSERT_EQ(heard->groups.size(), 1);
+  EXPECT_EQ(heard->groups[0].frames, kFrames);
+  EXPECT_EQ(heard->receiving, 120);
+}
+
 TEST(LoadReport, IsRefusedWithACrowdOutsideTheLecture) {
   control::Report message = control::encode(summarise_load(5s, {}, scattered(10, 1)));
   message.mutable_groups(0)->set_phase_steps(3, kFrames);
