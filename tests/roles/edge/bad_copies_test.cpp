@@ -130,6 +130,21 @@ TEST_F(BadCopies, APlayOrASavedPlaceBeforeATrimStartsAtTheTrim) {
   }
 }
 
+TEST_F(BadCopies, AnIdleViewerOfAReplacedRecordingHoldsUpNoDrain) {
+  edges_copy.recording = 1;
+  start_with(1);
+  copies["stream0"].recording = 1;
+  Client& client = play(0);
+  world.run_for(1s);
+  client.send(wire::Halt{});
+  directory.drain_to = "other";
+  world.run_for(5s);
+  EXPECT_EQ(edge->stats().viewers, 1U);
+  edges_copy.recording = 2;
+  world.run_for(2s);
+  EXPECT_EQ(edge->stats().viewers, 0U);
+}
+
 TEST_F(BadCopies, ViewersOfTwoRecordingsNeverShareAStream) {
   start_with(1);
   play(0);

@@ -39,6 +39,15 @@ class Expiry : public EdgeBench, public ViewerLinkHandler {
   void on_close(Time now, LinkId link) override { edge->on_close(now, link); }
 };
 
+TEST_F(Expiry, AnIdleViewerHoldsUpNoDrain) {
+  open_with(first_play).send(wire::Halt{});
+  world.run_for(2s);
+  EXPECT_EQ(edge->stats().viewers, 1U);
+  directory.drain_to = "other";
+  world.run_for(2s);
+  EXPECT_EQ(edge->stats().viewers, 0U);
+}
+
 TEST_F(Expiry, AConnectionThatHadAskedForNothingGetsNothing) {
   for (const auto reason : {wire::PlayReason::kStart, wire::PlayReason::kRecover}) {
     Client& client = open_with(wire::Beat{});

@@ -478,6 +478,39 @@ TEST_F(Failure, ADrainingEdgeNamesTheFrameAndItsTime) {
   EXPECT_NEAR(to_seconds(frame->at - due), 0, 0.005);
 }
 
+TEST_F(Failure, ADrainGivesAStreamOnlyToThoseWhoWerePromisedOne) {
+  start();
+  const Client& paused = connect({.lecture = 7, .frame = 500, .patience = 1h});
+  const Client& playing = connect({.lecture = 8, .frame = 500, .patience = 1min});
+  world.run_for(1s);
+  directory.drain_to = "other";
+  world.run_for(3s);
+  EXPECT_TRUE(paused.frames.empty());
+  EXPECT_EQ(paused.told<wire::Detached>().size(), 1U);
+  EXPECT_FALSE(playing.frames.empty());
+  EXPECT_EQ(streams_served(), 1U);
+}
+
+// Pairs meet at all moments of the half second after the freeze.
+TEST_F(Failure, NoMergeMovesViewersToAServerThatHasFallenSilent) {
+  start();
+  for (LectureId lecture = 1; lecture <= 45; ++lecture) {
+    for (const Frame turn : {lecture % 2, 1 - lecture % 2})
+      connect({.lecture = lecture, .frame = 1000 + 10 * turn, .reports = true});
+    world.run_for(20ms);
+  }
+  while (edge->stats().merges < 10) world.run_for(10ms);
+  world.host("stream0").freeze();
+  world.run_for(250ms);
+  std::vector<const Client*> spared;
+  for (const Client& client : clients) {
+    if (client.told<wire::Source>().back().server == "stream1") spared.push_back(&client);
+  }
+  ASSERT_GT(spared.size(), 20U);
+  world.run_for(3s);
+  for (const Client* client : spared) EXPECT_TRUE(client->told<wire::Interrupted>().empty());
+}
+
 TEST_F(Failure, AHandedOverStreamStartsOnTheOldSchedule) {
   start();
   const Time due = world.now() + 1200ms;

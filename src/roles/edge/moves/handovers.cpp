@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "merging/timeshift/timeshift.h"
 #include "roles/edge/moves/route_keys.h"
 
 namespace convoy {
@@ -157,10 +158,11 @@ void Handovers::offer(Time now, SharedStream& stream, const std::vector<Viewer*>
 }
 
 void Handovers::move_on(Time now, Viewer& viewer) {
-  // A patient viewer gets a stream of their own now, and leaves with it. A whole zone's would take
-  // too many, so those who have the time ask again elsewhere.
-  const bool asks_again = directory_.severed() && viewer.state() != Viewer::State::kMember &&
-                          viewer.patience.until() > now + promise::kRecovery;
+  // A patient viewer takes the stream that was promised to them now, and leaves with it. One who is
+  // paused was promised none, and a whole zone's would take too many. Those ask again elsewhere.
+  const Duration far_off = directory_.severed() ? promise::kRecovery : kDefaultTimeshift;
+  const bool asks_again =
+      viewer.state() != Viewer::State::kMember && viewer.patience.until() > now + far_off;
   if (viewer.fed() && !asks_again) return plays_.end_patience(now, viewer);
   if (viewer.request || !viewer.writer || now < viewer.told.next_idle_offer()) return;
   if (mover_.awaits_turn(viewer.round) && !viewer.writer->owes_answer()) return;

@@ -350,8 +350,8 @@ void StreamTable::obey(Time now, const Merge& merge) {
   review(kept);
   kept.absorb(dropped);
   kept.upkeep_.planned_needs.reset();
-  // One of them is starving. Neither's viewers should come to depend on the other's server.
-  if (!kept.can_serve(now, dropped.earliest_needed())) {
+  // One of them is starving, or soon may be. Neither's viewers should depend on the other's server.
+  if (!kept.can_serve(now, dropped.earliest_needed()) || !sources_.in_touch(now, kept.id())) {
     return hold_steady(now, dropped, now + kSettlingTime);
   }
   ++sender_.stats().merges;

@@ -204,23 +204,38 @@ void Connections::give_up_pass(Time now, Viewer& viewer) {
   admission_.free_place(viewer);
 }
 
-std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const wire::Play& play) {
-  if (!viewer.conduct.plays_.allow(now, kPlayInterval, kPlayBurst) ||
-      network_.backlog_bytes(viewer.link) > kMostUnreadBytes) {
-    return Denial{RefusalReason::kTooManyRequests};
-  }
+std::variant<LectureInfo, Denial> Connections::find_lecture(const Grant& grant,
+                                                            const wire::Play& play) const {
   const std::optional<LectureInfo> lecture = library_.find(play.lecture, play.rendition);
   // A new recording may lack a rendition that the old one had.
   const std::optional<LectureInfo> known = lecture ? lecture : library_.find(play.lecture);
   if (!known && library_.unsure_of(play.lecture)) return Denial{.cause = Cause::kNoLibrary};
-  if (!viewer.grant.allows(play.lecture, known.value_or(LectureInfo{}).courses)) {
+  if (!grant.allows(play.lecture, known.value_or(LectureInfo{}).courses)) {
     return Denial{RefusalReason::kForbidden};
   }
   if (known && play.recording != 0 && play.recording != known->recording) {
     return Denial{RefusalReason::kReplaced};
   }
-  if (!lecture || !viewer.grant.finds_open(play.lecture, *lecture))
+  if (!lecture || !grant.finds_open(play.lecture, *lecture))
     return Denial{RefusalReason::kNotFound};
+  return *lecture;
+}
+
+bool Connections::is_welcome_nowhere(Time now, const Viewer& viewer) const {
+  const auto found = find_lecture(
+      viewer.grant, {.lecture = viewer.group->lecture, .recording = viewer.lecture.recording});
+  const auto* denial = std::get_if<Denial>(&found);
+  return now >= viewer.grant.expires || (denial != nullptr && is_final(denial->reason));
+}
+
+std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const wire::Play& play) {
+  if (!viewer.conduct.plays_.allow(now, kPlayInterval, kPlayBurst) ||
+      network_.backlog_bytes(viewer.link) > kMostUnreadBytes) {
+    return Denial{RefusalReason::kTooManyRequests};
+  }
+  const auto found = find_lecture(viewer.grant, play);
+  const auto* lecture = std::get_if<LectureInfo>(&found);
+  if (lecture == nullptr) return std::get<Denial>(found);
   // Another edge may still reach the stream servers that this one has lost.
   if (wants_frames(viewer.request->intent) && table_.sources().links().answering() == 0)
     return Denial{.cause = Cause::kNoStreamServer};

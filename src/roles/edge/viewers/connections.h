@@ -70,6 +70,9 @@ class Connections : StreamTable::Listener, Plays::Answers, Saving::Listener {
   }
   void handle(Time /*now*/, Viewer& /*viewer*/, const wire::Beat& /*beat*/) {}
 
+  std::variant<LectureInfo, Denial> find_lecture(const Grant& grant, const wire::Play& play) const;
+  // No edge would admit this viewing again, so no handover can succeed.
+  bool is_welcome_nowhere(Time now, const Viewer& viewer) const;
   std::optional<Denial> check_at_door(Time now, Viewer& viewer, const wire::Play& play);
   bool end_if_withdrawn(Time now, SharedStream& stream);
   void judge(Time now, Viewer& viewer);

@@ -208,6 +208,9 @@ bool Connections::check_connection(Time now, Viewer& viewer) {
   // Those who were let go may be most of the connections, and one burst to all would overflow the
   // link.
   if (viewer.place.held() || !admission_.room().in_doubt()) routes_.send_if_owed(now, viewer);
+  const bool idle = !viewer.fed() && !viewer.request && !viewer.writer->owes_answer();
+  if (directory_.draining() && idle && is_welcome_nowhere(now, viewer))
+    admission_.free_place(viewer);
   if (directory_.draining() || directory_.severed()) handovers_.move_on(now, viewer);
   return true;
 }
