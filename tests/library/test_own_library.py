@@ -271,6 +271,28 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.assertEqual([self.watch(self.student, each).status for each in (again["lecture"], later)], [403, 200])
         self.assertIn("was restored", again["findings"][0]["detail"])
 
+    def test_a_backup_whose_records_are_later_than_the_rest_loses_no_upload_in_silence(self):
+        self.ingest()
+        self.restart(conversions=0)
+        converted, begun = self.upload(self.video), self.create(4, title="Begun").getheader("Location")
+        self.send(begun, 0, b"ab")
+        backup = self.back_up().rename(self.folder / "live")
+        self.send(begun, 2, b"c")
+        self.restart()
+        lost = self.outcome(converted)["lecture"]
+        self.studio.kill()
+        self.studio.wait()
+        shutil.copytree(self.back_up() / "uploads", backup / "uploads", dirs_exist_ok=True)
+        self.put_back(backup)
+        told = self.cluster.run("lectures", "restored").stderr
+        self.assertIn(f"lacks lecture {lost}", told)
+        self.assertRegex(told, "Begun.* has failed")
+        self.restart()
+        again = self.outcome(converted)["lecture"]
+        self.await_status(self.student, again, 200)
+        self.assertEqual((self.original(again), self.outcome(begun)["state"]), (self.video, "failed"))
+        self.assertNotIn("upload", self.cluster.run("lectures", "restored").stderr)
+
     def test_an_upload_opens_though_later_lectures_are_hidden_or_deleted_meanwhile(self):
         upload = self.create(len(self.video)).getheader("Location")
         hidden, deleted = self.ingest(), self.ingest()

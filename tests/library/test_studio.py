@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import hashlib
 import http.client
 import json
 import os
@@ -25,6 +26,7 @@ CONVOY, WEED = map(os.path.abspath, sys.argv[1:3])
 PART = {"Content-Type": "application/offset+octet-stream"}
 # For a studio with a folder of its own, which the cluster's studios may not have.
 APART = {"CONVOY_LIBRARY_BUCKET": "", "CONVOY_LIBRARY_BUCKET_KEY": "", "CONVOY_CLUSTER_DIRECTORS": "[]"}
+NO_SUCH_KEY = 404, b"<Error><Code>NoSuchKey</Code></Error>"
 CUES = "WEBVTT\n\n00:01.000 --> 00:03.000\nsecret start\n\n00:05.000 --> 00:06.000\nkept\n\n00:07.500 --> 00:09.000\nsecret end\n"
 
 
@@ -281,6 +283,22 @@ class InAFolder(unittest.TestCase):
         if subprocess.run([*launcher, "true"]).returncode != 0:
             self.skipTest("this user may not mount")
         self.restart(launcher=launcher)
+
+    def put_part(self, upload, data):
+        (self.folder / "cluster/library/originals" / upload.split("/")[-1] / f"{0:013}").write_bytes(data)
+
+    def test_an_original_that_is_damaged_in_the_library_becomes_no_lecture(self):
+        self.restart(conversions=0)
+        data = self.record("-f lavfi -i sine -t 3 -f wav")
+        upload = self.upload(data)
+        self.put_part(upload, data[:-9] + bytes(9))
+        self.restart()
+        outcome = self.outcome(upload)
+        self.assertEqual(outcome["state"], "failed")
+        self.assertIn("not what was uploaded", outcome["findings"][0]["detail"])
+        self.put_part(upload, data)
+        self.assertEqual(self.ask("POST", upload).status, 204)
+        self.assertEqual(self.original(self.outcome(upload)["lecture"]), data)
 
     def test_a_studio_without_ffmpeg_fails_no_upload(self):
         self.restart_with_ffprobe("exit 127")
@@ -687,13 +705,17 @@ class InABucket(InAFolder):
     def pieces_of(self, upload):
         return self.store.keys(f"pieces/{upload.split('/')[-1]}/")
 
-    def meddle(self, fault):
+    def put_part(self, upload, data):
+        (self.folder / "part").write_bytes(data)
+        self.store.request("PUT", f"lectures/originals/{upload.split('/')[-1]}/{0:013}", "-T", self.folder / "part").check_returncode()
+
+    def meddle(self, fault, **settings):
         """Restarts the studio behind a Meddler."""
         way = Meddler(self.store.port, fault)
         self.addCleanup(way.server_close)
         self.addCleanup(way.shutdown)
         with mock.patch.dict(os.environ, CONVOY_LIBRARY_BUCKET=f"http://127.0.0.1:{way.port}/lectures"):
-            self.restart()
+            self.restart(**settings)
         return way
 
     def test_a_studio_without_room_fails_no_upload(self):
@@ -710,9 +732,81 @@ class InABucket(InAFolder):
         self.assertEqual((outcome["state"], outcome["findings"]), ("done", []))
 
     def test_an_upload_is_not_denied_while_reads_lag(self):
-        upload, misses = self.create(4).getheader("Location"), [(404, b"<Error><Code>NoSuchKey</Code></Error>")] * 3
+        upload, misses = self.create(4).getheader("Location"), [NO_SUCH_KEY] * 3
         self.meddle(lambda request: None).fault = lambda request: misses.pop() if misses and request.line == f"GET {upload[4:]}" else None
         self.assertEqual((self.send(upload, 0, b"ab").status, misses), (204, []))
+
+    def test_a_part_that_arrives_damaged_is_sent_again_though_reads_lag(self):
+        upload, misses = self.create(len(self.video)).getheader("Location"), []
+
+        def fault(request):
+            if request.line.startswith("PUT originals/") and request.server.seen.count(request.line) == 1:
+                self.put_part(upload, request.body[::-1])  # As a store that checks no digest.
+                misses.extend([NO_SUCH_KEY] * 2)
+                return 200, b"", f'"{hashlib.md5(request.body[::-1]).hexdigest()}"'
+            return misses.pop() if misses and request.line.startswith("GET originals/") else None
+
+        self.meddle(fault)
+        self.assertEqual(self.send(upload, 0, self.video).status, 204)
+        self.assertEqual(self.original(self.outcome(upload)["lecture"]), self.video)
+
+    def test_an_answer_that_is_damaged_on_its_way_is_asked_for_again(self):
+        def fault(request):
+            if re.match(r"GET (originals/|lectures/.*vtt)", request.line) and request.server.seen.count(request.line) == 1:
+                status, tag, body = request.pass_on()
+                return status, body[:-9] + bytes(9), tag
+
+        self.meddle(fault)
+        lecture = self.lecture()
+        self.assertEqual((self.original(lecture), self.counted(self.studio, "failed_conversions")), (self.video, 0))
+        captions = f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language=en"
+        self.ask("PUT", captions, CUES)
+        self.assertIn(b"secret end", self.ask("GET", captions).body)
+
+    def test_a_part_that_the_store_does_not_show_yet_is_not_counted_against_its_upload(self):
+        hidden = [True]
+
+        def fault(request):
+            if hidden and request.command == "GET" and "originals" in request.line:
+                return (200, b"<ListBucketResult></ListBucketResult>") if "list-type" in request.line else NO_SUCH_KEY
+
+        self.meddle(fault)
+        upload = self.upload(self.video)
+        for _ in range(3):
+            wait_until("an attempt", lambda: self.counted(self.studio, "failed_conversions"))
+            status = self.outcome(upload, ["waiting", "failed"])
+            self.assertEqual(status["state"], "waiting")
+            self.meddle(fault)
+        wait_until("the reason", lambda: "cannot find a part" in str(self.ask("GET", upload).json["findings"]))
+        hidden.clear()
+        outcome = self.outcome(upload)
+        self.assertEqual((outcome["state"], outcome["findings"]), ("done", []))
+
+    def test_a_read_that_lags_confirms_no_unlink_and_no_retry(self):
+        lecture, borrower = self.lecture(), self.token("bo", "borrower", "--teacher")
+
+        def lag(key):
+            body = self.store.request("GET", f"lectures/{key}").stdout.encode()
+            return {f"GET {key}": (200, body, f'"{hashlib.md5(body).hexdigest()}"')}
+
+        for change in "--add-course", "--remove-course":
+            self.cluster.run("lectures", "edit", lecture, change, "borrower")
+        unlinked = lag(f"descriptions/{lecture}")
+        self.cluster.run("lectures", "edit", lecture, "--add-course", "borrower")
+        path = f"/v1/studio/lectures/{lecture}?course=borrower"
+        path += "&revision=" + self.ask("GET", path, token=borrower).json["revision"]
+        self.meddle(lambda request: unlinked.get(request.line))
+        self.assertEqual(self.ask("PATCH", path, {"unlink": True}, token=borrower).status, 409)
+
+        self.restart(conversions=0)
+        upload = self.upload(b"my notes")
+        waiting = lag(upload[4:])
+        self.restart()
+        failed = self.outcome(upload)["revision"]
+        way = self.meddle(lambda request: None if f"PUT {upload[4:]}" in request.server.seen else waiting.get(request.line), conversions=0)
+        self.assertEqual(self.ask("POST", upload).status, 204)
+        way.fault = lambda request: None
+        self.assertNotEqual(self.ask("GET", upload).json["revision"], failed)
 
     def freeze_the_clusters_studio(self):
         """Its sweep would do what a test expects of its own studio, and past any Meddler."""
@@ -751,7 +845,8 @@ class InABucket(InAFolder):
                 waits = json.loads(answer)
                 waits["since"] = {name: 0 if name.startswith(thing) else since for name, since in waits["since"].items()}
                 return status, json.dumps(waits).encode(), tag
-            return (200, b"", '"kept from the others"') if request.line == "PUT waits/lectures" else None
+            # Its count is kept from the others.
+            return (200, b"", hashlib.md5(request.body).hexdigest()) if request.line == "PUT waits/lectures" else None
 
         self.freeze_the_clusters_studio()
         self.meddle(lambda request: None).fault = fault

@@ -315,7 +315,8 @@ Cues read_captions(const fs::path& file, const fs::path& scratch, Warnings& warn
   write_file(scratch / "captions.txt", with_stand_ins(text));
   try {
     return convert_captions(input_arguments(scratch / "captions.txt", kOtherFormats), scratch);
-  } catch (const std::runtime_error&) {
+  } catch (const std::runtime_error& error) {
+    rethrow_if_disks(error);
     if (boost::contains(text, "-->") && !boost::contains(text, "<!--")) return parse_captions(text);
     throw std::runtime_error(
         "it is not WebVTT, SubRip, SBV, TTML or another caption format that FFmpeg reads");

@@ -27,6 +27,8 @@ std::string hash_samples(const File& bytes, std::uint64_t size) {
   return fmt::format("{}-{:016x}", size, hash);
 }
 
+}  // namespace
+
 std::string hash_all(const ReadBytes& read) {
   XXH3_state_t state{};
   XXH3_128bits_reset(&state);
@@ -34,8 +36,6 @@ std::string hash_all(const ReadBytes& read) {
   const XXH128_hash_t hash = XXH3_128bits_digest(&state);
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
-
-}  // namespace
 
 bool are_bytes_of(const std::vector<std::string>& digests, const ReadBytes& read) {
   return std::ranges::any_of(digests, [hash = hash_all(read)](const std::string& digest) {

@@ -31,6 +31,8 @@ struct Fingerprint {
 
 // Passes a file's bytes to its argument, in order.
 using ReadBytes = std::function<void(const std::function<void(std::string_view)>&)>;
+// As a digest ends with it.
+std::string hash_all(const ReadBytes& read);
 // Whether they have the hash of one of these digests.
 bool are_bytes_of(const std::vector<std::string>& digests, const ReadBytes& read);
 

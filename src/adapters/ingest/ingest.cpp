@@ -172,6 +172,7 @@ class Changes {
     try {
       cues_.emplace_back(language, read_captions(captions.file, draft_.path(), warnings));
     } catch (const std::runtime_error& error) {
+      rethrow_if_disks(error);
       throw std::runtime_error(about_it(error.what()));
     }
     std::ranges::transform(warnings, std::back_inserter(warnings_), about_it);
@@ -189,6 +190,7 @@ class Changes {
       cues_.emplace_back(language, std::move(cues));
       extracted_.insert(language);
     } catch (const std::runtime_error& error) {
+      rethrow_if_disks(error);
       warnings_.push_back(fmt::format("{} is left out: {}", name, error.what()));
     }
   }

@@ -10,7 +10,6 @@
 #include <cmath>
 #include <cstring>
 #include <deque>
-#include <fstream>
 #include <mutex>
 #include <utility>
 
@@ -67,13 +66,13 @@ void unpack_onto(const fs::path& path, const PictureFiles& files) {
 
 // From lines of "stream, dts, pts, length, size, hash". Empty if that frame has none.
 std::string hash_of(Frame frame, const fs::path& seams) {
-  std::ifstream lines(seams);
-  for (std::string line; std::getline(lines, line);) {
+  std::string hash;
+  read_lines(seams, [&](std::string_view line) {
     std::vector<std::string> fields;
     boost::split(fields, line, boost::is_any_of(", "), boost::token_compress_on);
-    if (fields.size() >= 6 && fields[2] == std::to_string(frame)) return fields[5];
-  }
-  return "";
+    if (hash.empty() && fields.size() >= 6 && fields[2] == std::to_string(frame)) hash = fields[5];
+  });
+  return hash;
 }
 
 class Pieces {

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
-
 #include "adapters/ingest/pieces.h"
 #include "adapters/ingest/sound.h"
 #include "adapters/ingest/takes.h"
@@ -22,8 +20,7 @@ constexpr double kNoticedExcessShare = 0.02;
 
 Timeline timeline_in(const fs::path& listing) {
   Timeline timeline;
-  std::ifstream lines(listing);
-  for (std::string line; std::getline(lines, line);) timeline.read_line(line);
+  read_lines(listing, [&](std::string_view line) { timeline.read_line(line); });
   return timeline;
 }
 

@@ -342,10 +342,10 @@ LectureId Bucket::claim_id() const {
 }
 
 bool Bucket::put_if(const std::string& key, std::string_view bytes,
-                    const std::optional<std::string>& tag, bool prove) const {
+                    const std::optional<std::string>& tag) const {
   if (!conditions_hold_) check_conditions();
   conditions_hold_ = true;
-  return writer_.put_if(key, bytes, tag, prove);
+  return writer_.put_if(key, bytes, tag);
 }
 
 void Bucket::check_conditions() const {
@@ -401,8 +401,8 @@ bool Bucket::commit(LectureId id, const std::optional<std::string>& tag,
       next(change_log([&](ChangeLog& log) { log.begin(token, id); }).generation);
   bool written = false;
   try {
-    written = (tag || claim_of(id) != kRemoved) &&
-              put_if(description_key(id), encode(lecture), tag, /*prove=*/true);
+    written =
+        (tag || claim_of(id) != kRemoved) && put_if(description_key(id), encode(lecture), tag);
   } catch (const s3::Undecided& error) {
     throw UnknownOutcome(id, error.what());
   }

@@ -79,8 +79,8 @@ class Bucket : public Storage {
   // The same, for an edit. Throws if it stays older than the cluster knows.
   s3::Object current_description(LectureId id, const Editions& known) const;
   // Every conditional write. Throws if the store does not honour conditions.
-  bool put_if(const std::string& key, std::string_view bytes, const std::optional<std::string>& tag,
-              bool prove = false) const;
+  bool put_if(const std::string& key, std::string_view bytes,
+              const std::optional<std::string>& tag) const;
   void check_conditions() const;
   // The one write that decides a change: over the description with that tag, or where there is
   // none. False if another is there.

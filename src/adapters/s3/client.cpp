@@ -10,6 +10,7 @@
 #include <random>
 #include <sstream>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "adapters/s3/signature.h"
@@ -31,6 +32,7 @@ constexpr milliseconds kListingStall = 30s;
 constexpr milliseconds kWriteStall = 60s;
 constexpr milliseconds kLongestThrottling = 10s;
 constexpr int kMostSendings = 3;  // Of bytes that the store takes, and keeps damaged.
+constexpr int kMostReadings = 8;  // Of an object that its tag does not vouch for.
 constexpr std::size_t kLongestExplanation = 200;
 constexpr std::chrono::milliseconds kFirstBackOff(50);
 // One request may carry 5 GB, and one upload 10,000 parts. A failure costs only its own part.
@@ -74,7 +76,7 @@ struct Client::Request {
   const char* result = nullptr;  // The element of XML without which status 200 is no success.
   bool just_written = false;     // A store that lacks the object is lagging.
   bool polled = false;
-  bool proved = false;  // A write that must show. Until then reads give `tag_before`, or no object.
+  // Until a conditional write shows, reads give this tag, or with none no object.
   std::optional<std::string> tag_before;
   bool outwaits_throttling = false;
   milliseconds longest_stall = body ? kWriteStall : kReadStall;
@@ -134,6 +136,7 @@ Client::Response Client::send(Request request) const {
   using Clock = std::chrono::steady_clock;
   const Clock::time_point begun = Clock::now();
   Response response = send_dated(request);
+  if (response.too_large) throw Unavailable(response.silence);
   const Clock::time_point since = request.polled ? begun : Clock::now();
   for (auto wait = kFirstBackOff; response.worth_repeating(request); wait *= 2) {
     const bool outwaited = request.outwaits_throttling && response.throttled();
@@ -149,31 +152,40 @@ Client::Response Client::send(Request request) const {
   return response;
 }
 
-// A store that checks no digest keeps what arrives. That is replaced under its own tag, so that no
-// later write is undone.
-Client::Response Client::send_write(Request request) const {
+// A conditional write is proved by its tag, or else by a read. A store that checks no digest keeps
+// what arrives. That is replaced under its own tag, so that no later write is undone.
+Client::Response Client::send_conditional(Request request) const {
+  std::optional<Response> unproved;  // A read gave another object, which may be earlier or later.
   for (int sent = 1;; ++sent) {
     Response response = send(request);
     const bool taken = response.status / 100 == 2;
+    if (unproved && (response.status == 412 || response.no_such_key())) return *unproved;
     if (!taken && sent > 1) throw Undecided(not_kept(request.target).what());
-    if (!taken || !request.body || request.body->has_tag(response.tag)) return response;
+    if (!taken || request.body->has_tag(response.tag)) return response;
     const std::optional<Object> kept = read_back(request);
-    if (!kept || kept->tag != response.tag || kept->bytes == request.body->bytes) return response;
-    if (sent == kMostSendings) throw Undecided(not_kept(request.target).what());
+    if (kept && kept->bytes == request.body->bytes) return response;
+    if (sent == kMostSendings || response.tag.empty())
+      throw Undecided(not_kept(request.target).what());
     request.header = "If-Match: " + response.tag;
+    unproved = kept && kept->tag == response.tag ? std::nullopt : std::optional(response);
   }
 }
 
 // A read that lags looks like a write that the store has dropped.
 std::optional<Object> Client::read_back(const Request& write) const {
+  std::optional<Object> kept;
+  await_proof(write.target, [&] {
+    kept = get_after_write(write.target);
+    return kept ? kept->tag != write.tag_before || kept->bytes == write.body->bytes
+                : write.tag_before.has_value();
+  });
+  return kept;
+}
+
+void Client::await_proof(const std::string& key, const std::function<bool()>& proved) const {
   const auto deadline = std::chrono::steady_clock::now() + patience_;
-  for (auto wait = kFirstBackOff;; wait *= 2) {
-    std::optional<Object> kept = get_after_write(write.target);
-    const bool as_before = kept ? kept->tag == write.tag_before && kept->bytes != write.body->bytes
-                                : !write.tag_before;
-    if (!write.proved || !as_before) return kept;
-    if (std::chrono::steady_clock::now() + wait > deadline)
-      throw Undecided(not_kept(write.target).what());
+  for (auto wait = kFirstBackOff; !proved(); wait *= 2) {
+    if (std::chrono::steady_clock::now() + wait > deadline) throw Undecided(not_kept(key).what());
     std::this_thread::sleep_for(wait);
   }
 }
@@ -225,11 +237,18 @@ std::optional<Object> Client::get_despite_throttling(const std::string& key) con
   return object_for({.target = key, .outwaits_throttling = true});
 }
 
+// Bytes that do not match their tag were damaged on the way, unless a second read gives the same.
 std::optional<Object> Client::object_for(const Request& request) const {
-  Response response = send(request);
-  if (response.no_such_key()) return std::nullopt;
-  response.expect_success();
-  return Object{std::move(response.body), std::move(response.tag)};
+  std::string earlier;
+  for (int read = 0; read < kMostReadings; ++read) {
+    Response response = send(request);
+    if (response.no_such_key()) return std::nullopt;
+    const auto stated = md5_in(response.expect_success().tag);
+    const std::string md5 = md5_of(response.body);
+    if (!stated || stated == md5 || std::exchange(earlier, md5) == md5)
+      return Object{std::move(response.body), std::move(response.tag)};
+  }
+  throw Unanswered(fmt::format("the store gives other bytes for {} each time", request.target));
 }
 
 std::optional<std::string> Client::get(const std::string& key, std::uint64_t offset,
@@ -283,7 +302,13 @@ bool Client::list_page(Listing& listing, milliseconds longest_stall) const {
 }
 
 void Client::put(const std::string& key, std::string_view bytes) const {
-  send_write({.method = "PUT", .target = key, .body = Payload(bytes)}).expect_success();
+  const Payload payload(bytes);
+  await_proof(key, [&] {
+    Response response = send({.method = "PUT", .target = key, .body = payload});
+    if (payload.has_tag(response.expect_success().tag)) return true;
+    const std::optional<Object> kept = get_after_write(key);
+    return kept && kept->bytes == bytes;
+  });
 }
 
 void Client::upload(const std::string& key, const std::filesystem::path& file) const {
@@ -374,7 +399,7 @@ std::optional<Object> Client::get_after_write(const std::string& key) const {
 }
 
 bool Client::put_if(const std::string& key, std::string_view bytes,
-                    const std::optional<std::string>& tag, bool prove) const {
+                    const std::optional<std::string>& tag) const {
   std::optional<std::string> doubt;  // Why an attempt may have been carried out, or be yet.
   // Some releases of Ceph know a tag only without the quotes that HTTP requires.
   for (const std::string& form :
@@ -382,12 +407,11 @@ bool Client::put_if(const std::string& key, std::string_view bytes,
     std::optional<std::string> refusal;
     try {
       const Response response =
-          send_write({.method = "PUT",
-                      .target = key,
-                      .header = tag ? "If-Match: " + form : "If-None-Match: *",
-                      .body = Payload(bytes),
-                      .proved = prove,
-                      .tag_before = tag});
+          send_conditional({.method = "PUT",
+                            .target = key,
+                            .header = tag ? "If-Match: " + form : "If-None-Match: *",
+                            .body = Payload(bytes),
+                            .tag_before = tag});
       if (response.status / 100 == 2) return true;
       if (response.repeated) doubt = response.problem();
       if (response.status != 412 && !response.no_such_key()) refusal = response.problem();

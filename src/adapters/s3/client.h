@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -14,6 +15,9 @@ namespace convoy::s3 {
 
 class KeyFile;
 class Transport;
+
+// Of those that are read whole.
+inline constexpr std::size_t kLargestObject = 128 << 20;
 
 struct Settings {
   std::string bucket_url;  // Such as https://s3.example.edu/lectures. No other host is ever asked.
@@ -60,6 +64,7 @@ class Client {
 
   const std::string& url() const { return settings_.bucket_url; }
 
+  // An answer that was damaged on its way is asked for again.
   std::optional<Object> get(const std::string& key) const;
   // The same, for a caller that asks again by itself. The first attempt's time counts against the
   // patience, so a store that is silent is known to be after one.
@@ -77,16 +82,16 @@ class Client {
   // The object's tag by a listing, which gets only the time of a read.
   std::optional<std::string> listed_tag(const std::string& key) const;
 
-  // Every write carries digests, and is sent again if it arrives damaged.
+  // Every write carries digests, and is sent again if it arrives damaged. It is proved by the
+  // store's tag for it, or else by a read.
   void put(const std::string& key, std::string_view bytes) const;
   // Returns once the store has proved that it holds these bytes, by its tags or by giving them
   // back.
   void upload(const std::string& key, const std::filesystem::path& file) const;
   // Only over an object with that tag, or with no tag only where there is none. False if another
   // object is there now, or none: if an answer was lost, the other may have followed this write.
-  // With `prove`, the store's word is not enough while reads give what was there before.
-  bool put_if(const std::string& key, std::string_view bytes, const std::optional<std::string>& tag,
-              bool prove = false) const;
+  bool put_if(const std::string& key, std::string_view bytes,
+              const std::optional<std::string>& tag) const;
   void remove(const std::string& key) const;
 
  private:
@@ -94,12 +99,14 @@ class Client {
   struct Response;
 
   Response send(Request request) const;
-  Response send_write(Request request) const;
+  Response send_conditional(Request request) const;
   Response send_dated(const Request& request) const;
   Response send_once(const Request& request) const;
   std::optional<Object> object_for(const Request& request) const;
   std::optional<Object> get_after_write(const std::string& key) const;
   std::optional<Object> read_back(const Request& write) const;
+  // Throws Undecided when its patience ends.
+  void await_proof(const std::string& key, const std::function<bool()>& proved) const;
   // False after the last page.
   bool list_page(Listing& listing, std::chrono::milliseconds longest_stall) const;
   // Whether the object, from that byte on, is the file.

@@ -27,12 +27,23 @@ std::string hex(const std::string& bytes) { return boost::algorithm::hex_lower(b
 
 }  // namespace
 
-Payload::Payload(std::string_view its_bytes)
-    : bytes(its_bytes), md5(digest(EVP_md5(), bytes)), sha256(digest(EVP_sha256(), bytes)) {}
-
-bool Payload::has_tag(std::string_view tag) const {
-  return boost::iequals(boost::erase_all_copy(std::string(tag), "\""), hex(md5));
+// It guards against accidents alone, so it comes from a context that no FIPS setting restricts.
+std::string md5_of(std::string_view bytes) {
+  static OSSL_LIB_CTX* const context = OSSL_LIB_CTX_new();
+  static const EVP_MD* const md5 = EVP_MD_fetch(context, "MD5", nullptr);
+  return digest(md5, bytes);
 }
+
+std::optional<std::string> md5_in(std::string_view tag) {
+  const std::string text = boost::erase_all_copy(std::string(tag), "\"");
+  if (text.size() != 32 || !boost::all(text, boost::is_xdigit())) return std::nullopt;
+  return boost::algorithm::unhex(text);
+}
+
+Payload::Payload(std::string_view its_bytes)
+    : bytes(its_bytes), md5(md5_of(bytes)), sha256(digest(EVP_sha256(), bytes)) {}
+
+bool Payload::has_tag(std::string_view tag) const { return md5_in(tag) == md5; }
 
 std::vector<std::string> Signer::headers(std::string_view method, std::string_view url,
                                          const std::optional<Payload>& payload,

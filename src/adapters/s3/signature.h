@@ -9,6 +9,10 @@
 
 namespace convoy::s3 {
 
+std::string md5_of(std::string_view bytes);
+// What an ETag states, if it has the form of an MD5. With encryption it may be none all the same.
+std::optional<std::string> md5_in(std::string_view tag);
+
 // What a request carries. The store refuses it if it arrives with other digests than these.
 struct Payload {
   // The bytes must outlive it.

@@ -6,6 +6,7 @@
 #include <boost/asio/ip/address.hpp>
 #include <sstream>
 
+#include "adapters/s3/client.h"
 #include "adapters/s3/pace.h"
 
 namespace convoy::s3 {
@@ -16,7 +17,6 @@ using Lines = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 constexpr long kConnectSeconds = 2;
 constexpr long kLongestTrickleSeconds = 3600;
 constexpr std::int64_t kSlowestBytesPerMs = 1;
-constexpr std::size_t kMaxResponseBytes = 16 << 20;
 
 std::string part_of(const std::string& url, CURLUPart part) {
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parts(curl_url(), &curl_url_cleanup);
@@ -37,7 +37,7 @@ Lines lines_of(const std::vector<std::string>& texts) {
 
 std::size_t take_bytes(char* bytes, std::size_t /*one*/, std::size_t size, void* body) {
   auto& text = *static_cast<std::string*>(body);
-  if (text.size() + size > kMaxResponseBytes) return 0;
+  if (text.size() + size > kLargestObject) return 0;
   text.append(bytes, size);
   return size;
 }
@@ -148,6 +148,10 @@ Transport::Answer Transport::exchange(const Call& call) {
   const CURLcode result = curl_easy_perform(handle);
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &answer.status);
   if (addresses_ && (result != CURLE_OK || answer.status >= 500)) addresses_->doubt();
+  if (result == CURLE_WRITE_ERROR) {
+    return {.silence = fmt::format("the store's answer has over {} MiB", kLargestObject >> 20),
+            .too_large = true};
+  }
   if (result != CURLE_OK) {
     const bool stalled = result == CURLE_ABORTED_BY_CALLBACK;
     return {.silence = curl_easy_strerror(stalled ? CURLE_OPERATION_TIMEDOUT : result),

@@ -29,10 +29,11 @@ class Transport {
     long status = 0;  // 0 if there was none.
     std::string body;
     std::string tag;
-    std::string silence;    // Why there was none.
-    bool stalled = false;   // That is why.
-    std::time_t date = -1;  // By the store's clock, if it said.
-    bool repeated = false;  // An earlier attempt may have been carried out, or be yet.
+    std::string silence;     // Why there was none.
+    bool stalled = false;    // That is why.
+    bool too_large = false;  // Or that.
+    std::time_t date = -1;   // By the store's clock, if it said.
+    bool repeated = false;   // An earlier attempt may have been carried out, or be yet.
   };
 
   // Throws if the URL cannot be understood.

@@ -1,7 +1,7 @@
 #include "adapters/uploads/uploads.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include <nlohmann/json.hpp>
 #include <random>
@@ -30,6 +30,7 @@ void to_json(nlohmann::json& nlohmann_json_j, const Upload& nlohmann_json_t) {
   nlohmann_json_j["key"] = nlohmann_json_t.key;
   nlohmann_json_j["metadata"] = nlohmann_json_t.metadata;
   nlohmann_json_j["last_lecture"] = nlohmann_json_t.last_lecture;
+  if (nlohmann_json_t.checksum) nlohmann_json_j["checksum"] = *nlohmann_json_t.checksum;
 }
 
 // Records up to 0.5.0 have no order, key, metadata or last lecture.
@@ -39,6 +40,8 @@ void from_json(const nlohmann::json& nlohmann_json_j, Upload& nlohmann_json_t) {
   nlohmann_json_t.key = nlohmann_json_j.value("key", "");
   nlohmann_json_t.metadata = nlohmann_json_j.value("metadata", "");
   nlohmann_json_t.last_lecture = nlohmann_json_j.value("last_lecture", LectureId{0});
+  if (nlohmann_json_j.contains("checksum"))
+    nlohmann_json_t.checksum = nlohmann_json_j["checksum"].get<std::uint64_t>();
 }
 
 namespace {
@@ -59,6 +62,15 @@ std::string parts_of(const std::string& id) {
 
 std::string part_key(const std::string& id, std::uint64_t offset) {
   return fmt::format("{}{:013}", parts_of(id), offset);
+}
+
+bool awaits(const Upload& upload, std::uint64_t offset, std::uint64_t beat) {
+  return upload.state == State::kReceiving && upload.offset == offset && upload.beat == beat;
+}
+
+// Each part's hash is the seed of the next one's.
+std::uint64_t checksum_with(std::string_view part, std::uint64_t of_those_before) {
+  return XXH3_64bits_withSeed(part.data(), part.size(), of_those_before);
 }
 
 // FFmpeg's messages need not be UTF-8.
@@ -120,22 +132,41 @@ std::optional<Upload> Uploads::change(const std::string& id, const Edit& edit) c
   return std::nullopt;
 }
 
-// The first part that is written at an offset stays. It may be that of a connection which broke, or
-// of a studio which died before it had moved the offset.
+// An earlier part at that offset may be that of a connection which broke, or of a studio which died
+// before it had moved the offset. It stays unless it differs, as it does if it was stored damaged.
+std::string Uploads::store_part(Upload& upload, std::uint64_t offset,
+                                std::string_view bytes) const {
+  const std::string key = part_key(upload.id, offset);
+  if (objects_.put_if(key, bytes, std::nullopt)) return std::string(bytes);
+  const auto earlier = objects_.get(key);
+  if (!earlier) throw WrongOffset();
+  if (!earlier->bytes.empty() &&
+      (bytes.starts_with(earlier->bytes) || earlier->bytes.starts_with(bytes))) {
+    return earlier->bytes;
+  }
+  // This write proves that the record does not count it, and keeps its writer from doing so later.
+  const auto fenced = change(upload.id, [&](Upload& latest) {
+    if (!awaits(latest, offset, upload.beat)) return false;
+    ++latest.beat;
+    return true;
+  });
+  if (!fenced || !awaits(*fenced, offset, ++upload.beat) ||
+      !objects_.put_if(key, bytes, earlier->tag)) {
+    throw WrongOffset();
+  }
+  return std::string(bytes);
+}
+
 void Uploads::append(const std::string& id, std::uint64_t offset, std::string_view bytes) const {
   // The bytes may have taken long to come.
-  if (const auto upload = find(id); !upload || upload->state == State::kDiscarded)
-    throw WrongOffset();
+  auto upload = find(id);
+  if (!upload || upload->state == State::kDiscarded) throw WrongOffset();
   while (!bytes.empty()) {
-    const std::string key = part_key(id, offset);
-    std::optional<Objects::Object> earlier;
-    if (!objects_.put_if(key, bytes, std::nullopt)) {
-      earlier = objects_.get(key);
-      if (!earlier) throw WrongOffset();
-    }
-    const std::string_view stored = earlier ? earlier->bytes : bytes;
-    const auto upload = change(id, [&](Upload& latest) {
-      if (latest.state != State::kReceiving || latest.offset != offset) return false;
+    const std::string stored = store_part(*upload, offset, bytes);
+    upload = change(id, [&, beat = upload->beat](Upload& latest) {
+      if (!awaits(latest, offset, beat)) return false;
+      if (offset == 0) latest.checksum = 0;
+      if (latest.checksum) latest.checksum = checksum_with(stored, *latest.checksum);
       latest.offset += stored.size();
       if (latest.offset == latest.length) latest.state = State::kWaiting;
       return true;
@@ -151,9 +182,22 @@ std::optional<std::string> Uploads::part(const std::string& id, std::uint64_t of
   return object ? std::optional(std::move(object->bytes)) : std::nullopt;
 }
 
-std::uint64_t Uploads::for_each_part(
-    const std::string& id,
-    const std::function<void(const std::string& key, std::string_view bytes)>& use) const {
+void Uploads::read_original(const Upload& upload, const UsePart& use) const {
+  std::uint64_t length = 0;
+  std::uint64_t checksum = 0;
+  while (length < upload.offset) {
+    const auto bytes = part(upload.id, length);
+    if (!bytes) throw MissingPart();
+    if (bytes->empty()) break;
+    use(part_key(upload.id, length), *bytes);
+    checksum = checksum_with(*bytes, checksum);
+    length += bytes->size();
+  }
+  if (length != upload.offset || upload.checksum.value_or(checksum) != checksum)
+    throw DamagedOriginal();
+}
+
+std::uint64_t Uploads::for_each_part(const std::string& id, const UsePart& use) const {
   for (std::uint64_t length = 0;;) {
     const std::string key = part_key(id, length);
     const auto part = objects_.get(key);
@@ -163,13 +207,15 @@ std::uint64_t Uploads::for_each_part(
   }
 }
 
-std::uint64_t Uploads::copy_original(const std::string& id, const std::filesystem::path& file,
-                                     const std::function<void()>& on_part) const {
-  File whole(file, O_WRONLY | O_CREAT | O_EXCL);
-  return for_each_part(id, [&](const std::string& /*key*/, std::string_view bytes) {
-    whole.append(bytes);
-    if (on_part) on_part();
-  });
+bool Uploads::has_last_part(const Upload& upload) const {
+  if (upload.offset == 0) return true;
+  std::uint64_t last = 0;
+  for (const std::string& name : objects_.names(parts_of(upload.id))) {
+    if (const std::uint64_t offset = std::strtoull(name.c_str(), nullptr, 10);
+        offset < upload.offset)
+      last = std::max(last, offset);
+  }
+  return last + part(upload.id, last).value_or("").size() >= upload.offset;
 }
 
 void Uploads::delete_original(const std::string& id) const { objects_.remove_all(parts_of(id)); }

@@ -28,8 +28,10 @@ struct Upload {
 
   State state = State::kReceiving;
   std::uint64_t offset = 0;  // The bytes before it are stored.
-  std::string claim;         // Of whoever converts it.
-  std::uint64_t beat = 0;    // Rises while that one lives.
+  // Of those bytes, as its client sent them. Nothing if a release up to 0.7.0 has written this.
+  std::optional<std::uint64_t> checksum;
+  std::string claim;       // Of whoever converts it.
+  std::uint64_t beat = 0;  // Rises while that one lives, and before a part is replaced.
   double progress = 0;
   std::uint32_t failures = 0;
   // Set before the lecture is published, and never changed. So it is published only once.
@@ -38,6 +40,8 @@ struct Upload {
   std::string problem;  // Empty once it is a lecture.
 
   bool pending() const { return state < State::kDone; }
+  // Also if its teacher has since cleared it from their list.
+  bool published() const { return !pending() && lecture != 0 && problem.empty(); }
 };
 
 std::string name_of(Upload::State state);
@@ -48,13 +52,26 @@ class WrongOffset : public std::runtime_error {
   WrongOffset() : std::runtime_error("the upload is at another offset") {}
 };
 
+// The store does not show a part that the record counts. It may lag, or have lost it.
+class MissingPart : public std::runtime_error {
+ public:
+  static constexpr const char* kProblem = "the server cannot find a part of what was uploaded";
+  MissingPart() : std::runtime_error(kProblem) {}
+};
+
+class DamagedOriginal : public std::runtime_error {
+ public:
+  DamagedOriginal() : std::runtime_error("the server's copy is not what was uploaded") {}
+};
+
 // The library's uploads, which all its studios share (docs/library.md). Each is a record that
-// changes by conditional writes, and the parts of its original, which never change. Any thread may
-// call it. Every method blocks, and throws on failure.
+// changes by conditional writes, and the parts of its original, which never change once it counts
+// them. Any thread may call it. Every method blocks, and throws on failure.
 class Uploads {
  public:
   // False to leave it as it is. It may be repeated, also on its own result.
   using Edit = std::function<bool(Upload&)>;
+  using UsePart = std::function<void(const std::string& key, std::string_view bytes)>;
 
   explicit Uploads(const Objects& objects) : objects_(objects) {}
 
@@ -70,13 +87,13 @@ class Uploads {
   void append(const std::string& id, std::uint64_t offset, std::string_view bytes) const;
   // The bytes of the part that begins at that offset, if there is one.
   std::optional<std::string> part(const std::string& id, std::uint64_t offset) const;
-  // Into a new file. `on_part` may throw to end it. Returns the length.
-  std::uint64_t copy_original(const std::string& id, const std::filesystem::path& file,
-                              const std::function<void()>& on_part = {}) const;
-  // Returns their length.
-  std::uint64_t for_each_part(
-      const std::string& id,
-      const std::function<void(const std::string& key, std::string_view bytes)>& use) const;
+  // Passes on the parts that its record counts. Throws MissingPart or, after the last,
+  // DamagedOriginal.
+  void read_original(const Upload& upload, const UsePart& use) const;
+  // For an original that may have outlived its record. It checks nothing, and returns their length.
+  std::uint64_t for_each_part(const std::string& id, const UsePart& use) const;
+  // Of those that its record counts.
+  bool has_last_part(const Upload& upload) const;
   void delete_original(const std::string& id) const;
   void delete_record(const std::string& id) const;
 
@@ -88,6 +105,9 @@ class Uploads {
     std::optional<std::string> tag;
     std::optional<Upload> upload;  // Nothing if it is damaged.
   };
+
+  // Returns the part that is then at that offset, which agrees with `bytes` as far as both go.
+  std::string store_part(Upload& upload, std::uint64_t offset, std::string_view bytes) const;
 
   const Objects& objects_;
   mutable std::mutex mutex_;

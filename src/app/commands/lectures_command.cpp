@@ -114,9 +114,13 @@ void write_original(const Storage& storage, const std::optional<Config>& cluster
   const Lecture lecture = storage.describe(options.id);
   if (lecture.original.empty())
     throw std::runtime_error("only a lecture that was uploaded has its original here");
-  uploads::Uploads(*objects_of(storage, cluster)).copy_original(lecture.original, options.to);
+  File whole(options.to, O_WRONLY | O_CREAT | O_EXCL);
+  uploads::Uploads(*objects_of(storage, cluster))
+      .for_each_part(lecture.original, [&](const std::string& /*key*/, std::string_view bytes) {
+        whole.append(bytes);
+      });
   // The operator may remove the lecture next.
-  File(options.to, O_RDONLY).sync();
+  whole.sync();
   File(std::filesystem::absolute(options.to).parent_path(), O_RDONLY).sync();
   if (std::ranges::count(lecture.sources, Fingerprint::of(options.to).digest) == 0) {
     throw std::runtime_error("the original is damaged; " + options.to + " has what is left of it");
@@ -246,7 +250,10 @@ Command::Action define_lectures(CLI::App& app) {
     if (begin->parsed()) return begin_library(*storage, open_storage.cluster()) ? 0 : kUnconfirmed;
     if (restored->parsed()) {
       const WallTime made = parse_backup_time(options->backup_time);
-      return take_restored_library(*storage, open_storage.cluster(), made) ? 0 : kUnconfirmed;
+      const auto cluster = open_storage.cluster();
+      return take_restored_library(*storage, *objects_of(*storage, cluster), cluster, made)
+                 ? 0
+                 : kUnconfirmed;
     }
     if (edit->parsed() || replace->parsed()) {
       if (replace->parsed() && request->file.empty()) throw std::runtime_error("name a file");

@@ -138,8 +138,7 @@ class LibraryCopy {
   void copy_unconverted(const std::string& id) const {
     const auto upload = old_uploads_.find(id);
     if (!upload || upload->state == State::kDone || upload->state == State::kDiscarded) return;
-    if (old_uploads_.for_each_part(id, [](const auto&...) {}) < upload->offset)
-      throw std::runtime_error("a part of it is missing from the folder");
+    old_uploads_.read_original(*upload, [](const auto&...) {});
     copy_parts(id);
   }
 

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "adapters/media/catalogue.h"
-#include "adapters/uploads/objects.h"
+#include "adapters/uploads/restored_uploads.h"
 #include "app/commands/cluster_inquiry.h"
 #include "app/commands/student_viewings.h"
 #include "app/commands/tell_edges.h"
@@ -179,6 +179,17 @@ bool repeat_erasures(const Config& cluster, WallTime backup_made) try {
   return false;
 }
 
+bool match_uploads(const Storage& storage, const uploads::Objects& objects) try {
+  for (const std::string& line : uploads::match_records_to_backup(storage, objects))
+    fmt::print(stderr, "{}\n", line);
+  return true;
+} catch (const std::exception& error) {
+  fmt::print(stderr,
+             "Uploads may name lectures that the backup lacks, until you run this again: {}\n",
+             error.what());
+  return false;
+}
+
 bool name_library(const Storage& storage, const std::optional<Config>& cluster) {
   require_identity(storage);
   const Editions known = hear_cluster(cluster);
@@ -191,12 +202,13 @@ bool name_library(const Storage& storage, const std::optional<Config>& cluster) 
 
 }  // namespace
 
-bool take_restored_library(const Storage& storage, const std::optional<Config>& cluster,
-                           WallTime backup_made) {
+bool take_restored_library(const Storage& storage, const uploads::Objects& objects,
+                           const std::optional<Config>& cluster, WallTime backup_made) {
   require_identity(storage);
   const Editions known = hear_cluster(cluster);
   const bool taken = take_library(storage, cluster, known, known.library);
-  return (!cluster || repeat_erasures(*cluster, backup_made)) && taken;
+  const bool matched = match_uploads(storage, objects);
+  return (!cluster || repeat_erasures(*cluster, backup_made)) && taken && matched;
 }
 
 bool begin_library(const Storage& storage, const std::optional<Config>& cluster) {

@@ -5,6 +5,7 @@
 #include "adapters/ingest/copying.h"
 #include "adapters/ingest/ingest.h"
 #include "adapters/ingest/machine_fault.h"
+#include "adapters/ingest/program.h"
 #include "adapters/media/media_folder.h"
 #include "adapters/sandbox/confine.h"
 #include "app/cli/command.h"
@@ -34,7 +35,7 @@ void say(std::string line) {
   std::cout << line << '\n' << std::flush;
 }
 
-media::Warnings carry_out(const Task& task) {
+media::Warnings carry_out(const Task& task) try {
   const std::filesystem::path folder = task.folder;
   try {
     sandbox::confine_to(folder, task.memory_mib << 20);
@@ -67,6 +68,9 @@ media::Warnings carry_out(const Task& task) {
     warnings = media::ingest(media::MediaFolder(output), request, progress).warnings;
   }
   return warnings;
+} catch (const std::exception& error) {
+  media::rethrow_if_disks(error);
+  throw;
 }
 
 Command::Action define(CLI::App& app) {

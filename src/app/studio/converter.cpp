@@ -1,10 +1,12 @@
 #include "app/studio/converter.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
 #include <utility>
 
+#include "adapters/ingest/fingerprint.h"
 #include "adapters/ingest/machine_fault.h"
 #include "adapters/uploads/deletions.h"
 #include "app/studio/disk_room.h"
@@ -212,10 +214,6 @@ void Converter::attempt(const Upload& upload, const std::stop_token& stop) {
 }
 
 Converter::Failure Converter::failure_of(const Upload& upload) {
-  const auto unstored = [&](Failure::Fault fault, const std::exception& error) {
-    spdlog::error("cannot store upload {}: {}", upload.id, error.what());
-    return Failure{fault, "the server could not store it"};
-  };
   try {
     throw;
   } catch (const Unconvertible& error) {
@@ -225,12 +223,13 @@ Converter::Failure Converter::failure_of(const Upload& upload) {
     return {Failure::Fault::kUnclear, error.what()};
   } catch (const media::MachineFault& error) {
     return {Failure::Fault::kStudio, error.what()};
-  } catch (const s3::Unavailable& error) {
-    return unstored(Failure::Fault::kStudio, error);
-  } catch (const std::system_error& error) {
-    return unstored(Failure::Fault::kStudio, error);
+  } catch (const uploads::DamagedOriginal& error) {
+    return {Failure::Fault::kUnclear, error.what()};
+  } catch (const uploads::MissingPart& error) {
+    return {Failure::Fault::kStudio, error.what()};
   } catch (const std::exception& error) {
-    return unstored(Failure::Fault::kUnclear, error);
+    spdlog::error("cannot store upload {}: {}", upload.id, error.what());
+    return {Failure::Fault::kStudio, "the server could not store it"};
   }
 }
 
@@ -258,27 +257,31 @@ void Converter::delete_pieces(const Upload& upload) const try {
   spdlog::warn("the pieces of upload {} are left to the sweep: {}", upload.id, error.what());
 }
 
-void Converter::fetch_original(const Upload& upload, const Workshop& workshop,
-                               const std::stop_token& stop) const {
-  const auto unless_stopped = [&] {
-    if (stop.stop_requested()) throw Unconvertible("it was stopped");
-    workshop.require_room();
-  };
-  if (uploads_.copy_original(upload.id, workshop.input(), unless_stopped) != upload.length) {
-    throw std::runtime_error("a part of its original is missing");
-  }
+std::string Converter::fetch_original(const Upload& upload, const Workshop& workshop,
+                                      const std::stop_token& stop) const {
+  File copy(workshop.input(), O_WRONLY | O_CREAT | O_EXCL);
+  return media::hash_all([&](const auto& hash) {
+    uploads_.read_original(upload, [&](const std::string& /*key*/, std::string_view bytes) {
+      copy.append(bytes);
+      hash(bytes);
+      if (stop.stop_requested()) throw Unconvertible("it was stopped");
+      workshop.require_room();
+    });
+  });
 }
 
 void Converter::convert(const Upload& upload, const std::stop_token& stop,
                         std::atomic<double>& progress) {
   Workshop workshop(storage_, memory_mib_);
-  fetch_original(upload, workshop, stop);
+  const std::string hash = fetch_original(upload, workshop, stop);
   // What found no room may fit without a second copy of its pieces.
   const auto role = upload.problem == kNoRoom ? PieceClerk::Role::kAlone : PieceClerk::Role::kOwner;
   PieceClerk clerk(workshop.folder(), uploads_.pieces_of(upload.id), role, pieces_made_);
   const media::Storage::Draft draft(storage_);
   media::Lecture lecture =
       workshop.make_lecture(draft, crew_, clerk, stop, [&](double done) { progress = done; });
+  if (lecture.sources.size() != 1 || !lecture.sources.front().ends_with(hash))
+    throw media::MachineFault("its working copy has changed on the studio's disk");
   // A restore may have put back the upload of a lecture that was closed since.
   const bool held_back = upload.release != media::kUnscheduled &&
                          storage_.lost_a_closed_lecture_above(upload.last_lecture);

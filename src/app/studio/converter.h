@@ -59,8 +59,9 @@ class Converter {
   static Failure failure_of(const Upload& upload);
   void give_back(const Upload& upload, const Failure& failure);
   void delete_pieces(const Upload& upload) const;
-  void fetch_original(const Upload& upload, const Workshop& workshop,
-                      const std::stop_token& stop) const;
+  // Returns the hash of what it has fetched.
+  std::string fetch_original(const Upload& upload, const Workshop& workshop,
+                             const std::stop_token& stop) const;
   void convert(const Upload& upload, const std::stop_token& stop, std::atomic<double>& progress);
   // 0 if it has not become one.
   LectureId lecture_made_of(const Upload& upload) const;

@@ -1,5 +1,6 @@
 #include "app/studio/lecture_routes.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -99,8 +100,14 @@ net::HttpResponse LectureRoutes::edit(const Call& call, const std::string& cours
   const auto confirmed = [&](const Edition& edition) {
     return !asked.may_close() || edition.closed == 0 || enforce_(old.id, edition);
   };
-  if (asked.unlink && !old.in_course(course) && std::ranges::count(old.former_courses, course) != 0)
+  if (asked.unlink && !old.in_course(course) &&
+      std::ranges::count(old.former_courses, course) != 0) {
+    // No write checks this read, which lags if the teacher has seen a later revision.
+    std::uint64_t named = 0;
+    if (!absl::SimpleAtoi(call.parameter("revision"), &named) || named > old.revision)
+      call.require_revision(old.revision);
     return json_response({{"id", old.id}, {"confirmed", confirmed(old.edition)}});
+  }
   Lecture expected = old;
   asked.apply(expected, course, std::time(nullptr));
   const std::string poster = asked.trim ? make_poster(expected, draft) : "";

@@ -22,6 +22,7 @@ constexpr std::array kAnswers{".made", ".begun", ".yours"};
 constexpr auto kLookForAnswerEvery = 2ms;
 // A studio holds one in memory. Larger ones come of recordings with minutes between key frames.
 constexpr std::uintmax_t kLargestPiece = 64 << 20;
+static_assert(kLargestPiece < s3::kLargestObject);
 constexpr std::size_t kLongestName = 64;
 // A piece is asked for twice at most, and made once.
 constexpr std::size_t kMostRequests = 3 * media::kMostPieces;

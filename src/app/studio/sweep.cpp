@@ -111,8 +111,8 @@ void Sweep::expire(const Upload& listed) const {
     });
     return;
   }
-  const bool published = listed.lecture != 0 && listed.problem.empty();
-  if (published || deletions_.release_original(listed.id)) uploads_.delete_record(listed.id);
+  if (listed.published() || deletions_.release_original(listed.id))
+    uploads_.delete_record(listed.id);
 }
 
 }  // namespace convoy::studio

@@ -117,8 +117,9 @@ net::HttpResponse status_of(const Upload& upload) {
 }  // namespace
 
 nlohmann::json describe(const Upload& upload) {
-  const bool stuck =
-      upload.state == State::kFailed || (upload.pending() && kind_of(upload.problem) == "no_room");
+  const bool held_up =
+      upload.problem == kNoRoom || upload.problem == uploads::MissingPart::kProblem;
+  const bool stuck = upload.state == State::kFailed || (upload.state == State::kWaiting && held_up);
   return {
       {"id", upload.id},
       {"revision", revision_of(upload)},
@@ -282,9 +283,14 @@ void UploadRoutes::discard(const std::string& id, const std::string& revision) c
 
 void UploadRoutes::retry(const std::string& id) const {
   uploads_.change(id, [](Upload& latest) {
-    if (latest.state != State::kFailed) return false;
-    latest.state = State::kWaiting;
-    latest.failures = 0;
+    if (latest.state == State::kFailed) {
+      latest.state = latest.offset == latest.length ? State::kWaiting : State::kReceiving;
+      latest.failures = 0;
+    } else if (latest.state != State::kWaiting && latest.state != State::kConverting) {
+      return false;
+    }
+    // Only a write shows that this was not read from before its failure.
+    ++latest.beat;
     return true;
   });
   on_waiting_();

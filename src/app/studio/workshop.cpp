@@ -1,5 +1,6 @@
 #include "app/studio/workshop.h"
 
+#include "adapters/ingest/ffmpeg.h"
 #include "adapters/ingest/machine_fault.h"
 #include "adapters/media/media_folder.h"
 #include "adapters/media/shut_folder.h"
@@ -28,6 +29,17 @@ std::uint64_t memory_in_all(std::uint32_t memory_mib) {
 void require_small(const fs::path& file) {
   if (fs::file_size(file) > kLargestSmallOutput)
     throw Unconvertible("what it becomes is too large");
+}
+
+media::Lecture read_description(const fs::path& file) {
+  if (!fs::is_regular_file(file)) throw Unconvertible("its conversion left out a file");
+  require_small(file);
+  const std::string text = read_file(file);
+  try {
+    return media::decode_lecture(media::kFirstIngestedLecture, text);
+  } catch (const std::exception&) {
+    throw Unconvertible("its conversion gave no description of it");
+  }
 }
 
 }  // namespace
@@ -88,8 +100,7 @@ void Workshop::run_conversion(const std::string& kind, const media::Crew& crew, 
   const auto on_line = [&](std::string_view line) {
     clerk.hear(line);
     if (line.starts_with("thousandths ") && progress) {
-      const int done = std::stoi(std::string(line.substr(line.find(' ') + 1)));
-      progress(std::clamp(done, 0, 1000) / 1000.0);
+      progress(std::clamp(media::number_after(line, " ").value_or(0) / 1000, 0.0, 1.0));
     }
   };
   run({kind, "--cores", std::to_string(crew.cores), "--planned-bytes", std::to_string(planned)},
@@ -107,8 +118,7 @@ media::Lecture Workshop::make_lecture(const media::Storage::Draft& draft, const 
   run_conversion("lecture", crew, clerk, stop, progress);
   const media::MediaFolder output(folder_ / kOutput);
   const fs::path files = output.path_of(media::kFirstIngestedLecture);
-  require_small(files / "lecture.json");
-  const media::Lecture made = output.describe(media::kFirstIngestedLecture);
+  const media::Lecture made = read_description(files / "lecture.json");
   for (const std::string& file : made.files()) {
     if (!fs::is_regular_file(files / file)) throw Unconvertible("its conversion left out a file");
     fs::rename(files / file, draft.path() / file);

@@ -23,6 +23,18 @@ TEST(Program, ThatIsKilledHasNotRefusedItsInput) {
   EXPECT_FALSE(run_program("sh", {"-c", "exit 1"}).succeeded);
 }
 
+// Linux fails every read at the start of that file with EIO. A shell takes that for its end.
+TEST(Program, ThatFailsToReadAFileGivesNoResultThoughItWouldGoOn) {
+  EXPECT_THAT(
+      [] {
+        run_program("sh", {"-c", "read line </proc/self/mem; exit 0"});
+      },
+      ::testing::ThrowsMessage<MachineFault>(::testing::HasSubstr("Input/output error")));
+  EXPECT_THROW(run_program("ffprobe", {"file:/proc/self/mem"}), MachineFault);
+  EXPECT_THROW(read_lines("/proc/self/mem", [](std::string_view) {}), MachineFault);
+  EXPECT_FALSE(run_program("ffprobe", {"file:/no/such/file"}).succeeded);
+}
+
 // The program inherits one end of a pipe, and writes to it only if it lives on.
 TEST(ProgramDeathTest, DiesWithItsCaller) {
   std::array<int, 2> ends{};

@@ -28,9 +28,9 @@ class UploadsTest : public media::ScratchTest {
   }
 
   std::string original(const std::string& id) const {
-    fs::remove(scratch / "copy");
-    uploads.copy_original(id, scratch / "copy");
-    return read_file(scratch / "copy");
+    std::string whole;
+    uploads.for_each_part(id, [&](const std::string&, std::string_view bytes) { whole += bytes; });
+    return whole;
   }
 
   const std::unique_ptr<const uploads::Objects> objects = uploads::open_objects({}, folder);

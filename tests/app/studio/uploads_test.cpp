@@ -95,6 +95,29 @@ TEST_F(UploadsTest, ALateRequestChangesNothing) {
   EXPECT_EQ(original(id), "abcd");
 }
 
+TEST_F(UploadsTest, APartThatWasStoredDamagedAndNeverConfirmedIsReplaced) {
+  const std::string id = begin(4);
+  objects->put_if("originals/" + id + "/0000000000000", "aXc", std::nullopt);
+  uploads.append(id, 0, "abcd");
+  EXPECT_EQ(original(id), "abcd");
+  EXPECT_NO_THROW(uploads.read_original(uploads.find(id).value(), [](const auto&...) {}));
+}
+
+TEST_F(UploadsTest, AnOriginalThatHasChangedOrLacksAPartIsNotTakenForWhole) {
+  const std::string id = begin(4);
+  uploads.append(id, 0, "ab");
+  uploads.append(id, 2, "cd");
+  Upload upload = uploads.find(id).value();
+  const auto read = [&] { uploads.read_original(upload, [](const auto&...) {}); };
+  const fs::path parts = folder.local_folder() / "originals" / id;
+  write_file(parts / "0000000000000", "aX");
+  EXPECT_THROW(read(), uploads::DamagedOriginal);
+  upload.checksum.reset();  // As an earlier release wrote it.
+  EXPECT_NO_THROW(read());
+  fs::remove(parts / "0000000000002");
+  EXPECT_THROW(read(), uploads::MissingPart);
+}
+
 // Its original is not whole, so a second conversion would fail.
 TEST_F(UploadsTest, OneThatWasPublishedBeforeItsStudioDiedIsNotConvertedAgain) {
   const LectureId removed = publish(1);
