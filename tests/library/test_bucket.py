@@ -317,6 +317,13 @@ class BucketTest(unittest.TestCase):
         cluster.run("lectures", "replace", 100000, file, via=unproved(kept=True))
         cluster.run("lectures", "export", 100000, self.folder / "second.mp4")
 
+    def test_an_object_of_over_16_mib_can_be_read(self):
+        old = self.studios_folder({"figures/100000": bytes(17 << 20)})
+        self.cluster.run("lectures", "copy", old)
+        (old / "figures/100000").write_text("2")
+        self.cluster.run("lectures", "copy", old)
+        self.assertEqual(self.store.request("GET", "lectures/figures/100000").stdout, "2")
+
     def test_every_write_has_a_digest_and_a_refusal_is_explained(self):
         refusal = 400, b"<Error><Code>InvalidRequest</Code><Message>It is locked</Message></Error>"
         locked = self.meddler(lambda request: refusal if request.command == "PUT" and not request.headers["Content-MD5"] else None)
@@ -505,6 +512,8 @@ class BucketTest(unittest.TestCase):
         cancelled, taken, native = "b" * 32, "c" * 32, "d" * 32
         records = {f"uploads/{name}": json.dumps(waiting_upload(name)).encode() for name in (UPLOAD, cancelled, taken)}
         old = self.studios_folder(records | {f"originals/{name}/{0:013}": b"1" for name in (cancelled, taken)})
+        size = (old / ORIGINAL).stat().st_size
+        (old / f"uploads/{UPLOAD}").write_text(json.dumps(waiting_upload(UPLOAD) | {"length": size, "offset": size}))
         self.cluster.run("lectures", "copy", old)
         for record in waiting_upload(native), waiting_upload(taken) | {"state": "converting"}:
             (self.folder / "record").write_text(json.dumps(record))

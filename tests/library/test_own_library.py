@@ -135,12 +135,30 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
             self.cluster.run("lectures", "restored")
         self.assertGreater(self.ingest(), lost)
 
+    def nodes_with(self, roles):
+        children = [int(pid) for file in Path(f"/proc/{self.cluster.up.pid}/task").glob("*/children") for pid in file.read_text().split()]
+        nodes = [pid for pid in children if roles & set(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:2])]
+        self.assertGreaterEqual(len(nodes), len(roles))
+        return nodes
+
+    def test_a_studio_publishes_nothing_on_the_word_of_some_nodes_alone(self):
+        self.lecture()
+        frozen = self.nodes_with({"director", "stream"})
+        try:
+            for pid in frozen:
+                os.kill(pid, signal.SIGSTOP)
+            upload = self.upload(self.video)
+            wait_until("an attempt", lambda: self.counted(self.studio, "failed_conversions") or self.ask("GET", upload).json["lecture"])
+            self.assertEqual(len(self.overview()["lectures"]), 1)
+        finally:
+            for pid in frozen:
+                os.kill(pid, signal.SIGCONT)
+        self.assertEqual(self.outcome(upload)["state"], "done")
+
     def check_ids_while_frozen(self, roles):
         self.lecture()
         backup = self.back_up()
-        children = [int(pid) for file in Path(f"/proc/{self.cluster.up.pid}/task").glob("*/children") for pid in file.read_text().split()]
-        frozen = [pid for pid in children if roles & set(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:2])]
-        self.assertGreaterEqual(len(frozen), len(roles))
+        frozen = self.nodes_with(roles)
 
         def kept():
             lost = self.ingest()
@@ -270,6 +288,25 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.await_status(self.teacher, again["lecture"], 200)
         self.assertEqual([self.watch(self.student, each).status for each in (again["lecture"], later)], [403, 200])
         self.assertIn("was restored", again["findings"][0]["detail"])
+
+    def test_a_restore_publishes_no_upload_that_was_cancelled(self):
+        self.ingest()
+        self.restart(conversions=0)
+        cancelled, wanted = self.upload(self.video), self.upload(self.video)
+        backup = self.back_up()
+        self.assertEqual(self.ask("DELETE", cancelled + "?revision=whole").status, 204)
+        self.studio.kill()
+        self.studio.wait()
+        self.cluster.stop()
+        self.put_back(backup)
+        self.cluster.start()
+        self.restart()  # It converts them before the operator can say that the library was restored.
+        outcomes = [self.outcome(upload) for upload in (cancelled, wanted)]
+        self.cluster.run("lectures", "restored")
+        for outcome, status in zip(outcomes, (403, 200)):
+            self.await_status(self.teacher, outcome["lecture"], 200)
+            self.assertEqual(self.watch(self.student, outcome["lecture"]).status, status)
+        self.assertIn("cancelled", outcomes[0]["findings"][0]["detail"])
 
     def test_a_backup_whose_records_are_later_than_the_rest_loses_no_upload_in_silence(self):
         self.ingest()
@@ -520,6 +557,7 @@ class InABucket(InAFolder):
     test_nothing_is_written_where_no_node_answers_or_has_its_disk = None
     test_only_the_director_answers_and_keeps_an_id = None  # Writers tell the nodes alike.
     test_the_director_is_silent_and_the_others_keep_an_id = None
+    test_a_studio_publishes_nothing_on_the_word_of_some_nodes_alone = None
     test_a_backup_that_lacks_its_identity_opens_nothing = None  # A bucket's log has it too.
     test_an_edit_of_a_backup_opens_nothing_that_was_hidden_since = None  # Only a folder can be edited apart.
     test_a_closing_in_a_backup_opens_nothing_that_was_hidden_since = None

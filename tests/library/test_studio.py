@@ -808,6 +808,32 @@ class InABucket(InAFolder):
         way.fault = lambda request: None
         self.assertNotEqual(self.ask("GET", upload).json["revision"], failed)
 
+    def test_an_upload_can_be_cancelled_while_it_is_published_and_leaves_nothing(self):
+        reached, cancelled = threading.Event(), threading.Event()
+        self.addCleanup(cancelled.set)
+        lectures = []
+
+        def fault(request):
+            if request.line.startswith("PUT lectures/") and ".index" in request.line and not lectures:
+                lectures.append(request.line.split("/")[1])
+                return 403  # The bucket is full.
+            if request.line.startswith("PUT descriptions/"):
+                reached.set()
+                cancelled.wait()
+
+        way = self.meddle(fault)
+        upload = self.upload(self.video)
+        wait_until("a second attempt", reached.is_set)
+        self.assertEqual(len({key.split(".")[0] for key in self.store.keys(f"lectures/{lectures[0]}/") if "frames" in key}),
+                         len([key for key in self.store.keys(f"lectures/{lectures[0]}/") if "index" in key]), "the first left files")
+        self.assertEqual(self.ask("DELETE", f"{upload}?revision={self.ask('GET', upload).json['revision']}").status, 204)
+        way.seen.clear()
+        cancelled.set()
+        wait_until("the publisher to take it back", lambda: f"DELETE descriptions/{lectures[0]}" in way.seen)
+        places = f"lectures/{lectures[0]}/", f"descriptions/{lectures[0]}", f"originals/{upload.split('/')[-1]}"
+        wait_until("nothing is left", lambda: not any(map(self.store.keys, places)))
+        self.assertEqual(self.overview()["lectures"], [])
+
     def freeze_the_clusters_studio(self):
         """Its sweep would do what a test expects of its own studio, and past any Meddler."""
         other = int(subprocess.check_output(["pgrep", "--parent", str(self.cluster.up.pid), "--full", r"^\S+ studio "]))

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -20,7 +21,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
-from store import KEY, SECRET, Cluster, Store, free_ports, one_part, wait_until
+from store import KEY, SECRET, Cluster, Meddler, Store, free_ports, one_part, wait_until
 
 CONVOY, WEED = map(os.path.abspath, sys.argv[1:3])
 WEB = Path(__file__).resolve().parents[2] / "web"
@@ -274,6 +275,31 @@ class InAFolder(unittest.TestCase):
 
 
 class InABucket(unittest.TestCase):
+    def test_an_erasure_deletes_earlier_versions_or_says_that_they_stay(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        store = Store(WEED, folder / "store")
+        self.addCleanup(store.stop)
+        store.request("PUT", "lectures?versioning=", "--data", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>").check_returncode()
+        locked = [True]
+        way = Meddler(store.port, lambda request: 403 if locked and request.command == "DELETE" and "versionId=" in request.line else None)
+        cluster = Cluster(CONVOY, folder / "cluster", way, stream_servers=1)
+        self.addCleanup(cluster.stop)
+        cluster.start()
+        (folder / "trace.csv").write_text("time,student,action,lecture,value\n0,ada,play,1,0\n")
+        cluster.run("load", "--trace", folder / "trace.csv", "--until", 2, "--student-prefix", "", check=False)
+        wait_until("her summary", lambda: [key for key in store.keys("viewings/") if key[9].isdigit()])
+        refused = cluster.run("positions", "erase", "ada", check=False)
+        self.assertEqual((refused.returncode != 0, "earlier versions" in refused.stderr), (True, True), refused.stderr)
+        locked.clear()
+        cluster.run("positions", "erase", "ada")
+        listing = store.request("GET", "lectures?prefix=viewings%2F&versions=").stdout
+        versions = [re.search("<Key>(.*?)<", entry)[1] + "?versionId=" + re.search("<VersionId>(.*?)<", entry)[1] for entry in re.findall("<Version>.*?</Version>", listing, re.S)]
+        self.assertTrue(versions)
+        for version in versions:
+            if version[9].isdigit():
+                self.assertEqual(store.request("GET", f"lectures/{version}", "-o", folder / "kept").returncode, 0)
+                self.assertNotIn(b"edge-", (folder / "kept").read_bytes())
+
     def test_a_browser_goes_from_a_teachers_launch_to_their_plot(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         store = Store(WEED, folder / "store")

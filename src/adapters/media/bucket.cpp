@@ -337,7 +337,7 @@ LectureId Bucket::claim_id() const {
   // By this text a writer knows its own claim, if the store's answer is lost.
   const std::string claim = fmt::format("taken {:08x}{:08x}", random_number(), random_number());
   while (!put_if(claim_key(id), claim, std::nullopt)) ++id;
-  tell_cluster(id);
+  tell_taken(id);
   return id;
 }
 
@@ -430,19 +430,15 @@ void Bucket::discard(LectureId id, const std::set<std::string>& files,
   }
 }
 
-bool Bucket::create(const std::filesystem::path& files, const Lecture& lecture,
-                    const Describe& first) const {
-  const LectureId id = lecture.id;
+void Bucket::upload_files(const std::filesystem::path& files, const Lecture& lecture) const {
   for (const std::string& file : lecture.files()) {
     // That name outlives a replacement, so the copies of two folders may both have it.
-    const std::string key = file_key(id, file);
+    const std::string key = file_key(lecture.id, file);
     if (file == kFormat1Captions && !put_if(key, read_file(files / file), std::nullopt)) {
       throw std::runtime_error(fmt::format("{} is another lecture's in {}", key, name()));
     }
     writer_.upload(key, files / file);
   }
-  // Another copy may have stored it during the upload, and an operator edited or removed it.
-  return commit(id, std::nullopt, first);
 }
 
 LectureId Bucket::publish(const Draft& draft, const Lecture& lecture) const {
@@ -452,8 +448,16 @@ LectureId Bucket::publish(const Draft& draft, const Lecture& lecture) const {
     numbered.begin(generation);
     return numbered;
   };
+  try {
+    upload_files(draft.path(), numbered);
+  } catch (const s3::Unanswered&) {
+    throw;
+  } catch (const std::exception&) {
+    discard(numbered.id, numbered.files());  // Each attempt has names of its own.
+    throw;
+  }
   // If the answer was lost, the description there may be this one after an edit.
-  if (!create(draft.path(), numbered, first) &&
+  if (!commit(numbered.id, std::nullopt, first) &&
       !describe(numbered.id).recording.same_as(numbered.recording)) {
     throw std::runtime_error(
         fmt::format("the id {} is another lecture's in {}", numbered.id, name()));
@@ -541,6 +545,18 @@ Edition Bucket::remove(LectureId id) const {
   }
   clear_away(id);
   return lecture.edition;
+}
+
+// A publisher reads the claim after its write, and this reads the description after the claim's.
+void Bucket::retire(LectureId id) const {
+  require_own();
+  writer_.put(claim_key(id), kRemoved);
+  writer_.put(kRemovalNotes + removal_notes({.id = id}).front(), "");
+  if (writer_.listed_tag(description_key(id))) {
+    remove(id);
+    return;
+  }
+  for (const auto& [key, tag] : writer_.list(file_key(id, ""))) writer_.remove(key);
 }
 
 // The description goes last, so that another removal can finish this.
@@ -698,10 +714,12 @@ bool Bucket::catch_up(const MediaFolder& folder, const Lecture& lecture, const L
 bool Bucket::copy(const std::filesystem::path& files, const Lecture& lecture) const {
   const LectureId id = lecture.id;
   writer_.put(copied_edit_key(lecture), "");
-  const bool created = create(files, lecture, [&](EditionNumber) { return as_copied(lecture); });
+  upload_files(files, lecture);
+  // Another copy may have stored it during the upload, and an operator edited or removed it.
+  const bool created = commit(id, std::nullopt, [&](EditionNumber) { return as_copied(lecture); });
   if (created) writer_.put(copy_note_key(id), copy_note(lecture));
   if (claim_of(id) == kRemoved) {
-    // The removal may have come between create's look and its write.
+    // The removal may have come between commit's look and its write.
     clear_away(id);
     if (created) count_write(random_number(), id, {});
     return false;

@@ -37,6 +37,7 @@ class Bucket : public Storage {
   LectureId publish(const Draft& draft, const Lecture& lecture) const override;
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
   Edition remove(LectureId id) const override;
+  void retire(LectureId id) const override;
 
   // Names each lecture that a copy went past.
   class LeftOut : public std::runtime_error {
@@ -55,10 +56,9 @@ class Bucket : public Storage {
   void name_if_new(LibraryId identity) const;
   // 0 if it is damaged.
   std::optional<LibraryId> stored_identity() const;
-  // False if the id has a description already, or its lecture was removed.
-  bool create(const std::filesystem::path& files, const Lecture& lecture,
-              const Describe& first) const;
-  // The same, where others may be copying that lecture too.
+  void upload_files(const std::filesystem::path& files, const Lecture& lecture) const;
+  // Others may be copying that lecture too. False if the id has a description already, or its
+  // lecture was removed.
   bool copy(const std::filesystem::path& files, const Lecture& lecture) const;
   // One lecture's part of copy_from. False if its id is another lecture's.
   bool carry_over(const MediaFolder& folder, LectureId id, bool present,

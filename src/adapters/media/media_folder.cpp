@@ -60,6 +60,14 @@ std::string stamp_of(const fs::path& path) {
 
 std::string numbered_draft(LectureId id) { return fmt::format("lecture-{}", id); }
 
+// Once its removal is noted, this stops a publisher who has looked before that.
+void delete_drafts_of(LectureId id, const fs::path& library) {
+  for (const auto& draft : fs::directory_iterator(library / "drafts")) {
+    if (fs::exists(draft.path() / numbered_draft(id)))
+      fs::remove_all(draft.path() / numbered_draft(id));
+  }
+}
+
 std::vector<std::string> files_only_in(const Lecture& lecture, const Lecture& other) {
   std::vector<std::string> files;
   std::ranges::set_difference(lecture.files(), other.files(), std::back_inserter(files));
@@ -200,7 +208,7 @@ LectureId MediaFolder::claim_id() const {
   LectureId id = std::max(highest_id(), taken) + 1;
   while (!fs::create_directory(claims / std::to_string(id))) ++id;
   sync_to_disk(claims);
-  tell_cluster(id);
+  tell_taken(id);
   return id;
 }
 
@@ -263,15 +271,25 @@ Edition MediaFolder::remove(LectureId id) const {
     sync_to_disk(removed);
     sync_to_disk(local_folder());
     fs::create_directories(local_folder() / "ids" / std::to_string(id));
-    for (const auto& draft : fs::directory_iterator(local_folder() / "drafts")) {
-      if (fs::exists(draft.path() / numbered_draft(id)))
-        fs::remove_all(draft.path() / numbered_draft(id));
-    }
+    delete_drafts_of(id, local_folder());
     const Turn turn(*this, "");
     if (!unchanged() || !turn.remove(path_of(id))) continue;
     make_durable(id, {local_folder() / "lectures"});
     return removal;
   }
+}
+
+void MediaFolder::retire(LectureId id) const {
+  const fs::path removed = local_folder() / "removed";
+  const fs::path note = removed / removal_notes({.id = id}).front();
+  write_if(*this, note, text_of(0), [&] {
+    fs::create_directories(removed);
+    return !fs::exists(note);
+  });
+  sync_to_disk(removed);
+  sync_to_disk(local_folder());
+  delete_drafts_of(id, local_folder());
+  if (fs::exists(path_of(id))) remove(id);
 }
 
 // A damaged file gives 0, which costs nothing: nodes keep the highest that they have seen.

@@ -38,6 +38,7 @@ class MediaFolder : public Storage {
   LectureId publish(const Draft& draft, const Lecture& lecture) const override;
   Lecture change(LectureId id, const Draft& draft, const Edit& edit) const override;
   Edition remove(LectureId id) const override;
+  void retire(LectureId id) const override;
 
  private:
   void write_generation(EditionNumber number, LectureId taken) const override;

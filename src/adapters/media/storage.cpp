@@ -102,8 +102,19 @@ Editions Storage::ask_cluster() const {
   return known;
 }
 
-bool Storage::lost_a_closed_lecture_above(LectureId id) const {
-  const Editions known = ask_cluster();
+std::optional<Editions> Storage::ask_whole_cluster() const {
+  std::optional<Editions> known = cluster_ ? cluster_->ask_all() : Editions();
+  require_own();
+  return known;
+}
+
+void Storage::tell_taken(LectureId id) const {
+  if (tell_cluster({.highest_lecture = id})) return;
+  throw std::runtime_error(
+      "no node answers that could keep the new lecture's id, so a restore could give it out again");
+}
+
+bool Storage::lost_a_closed_lecture_above(LectureId id, const Editions& known) const {
   std::set<LectureId> closed;
   for (const auto& [each, number] : known.closings) {
     if (each > id) closed.insert(each);

@@ -50,10 +50,12 @@ class ClusterKnowledge {
   virtual ~ClusterKnowledge() = default;
   // Asks again. If no node answers, it gives the last answer.
   virtual Editions ask() = 0;
+  // Nothing if only some nodes answer, and no director: those may have missed the latest.
+  virtual std::optional<Editions> ask_all() = 0;
   // By the last answer.
   virtual LibraryId library() = 0;
-  // Has the nodes remember that this id is given out, as far as they can be reached.
-  virtual void tell_taken(LectureId id) = 0;
+  // Has the cluster remember a `highest_lecture` or `cancelled` uploads. False if no disk has that.
+  virtual bool tell(const Editions& news) = 0;
 };
 
 // A node's viewers cannot wait for a store to recover, but a command can.
@@ -149,6 +151,9 @@ class Storage {
   // comes to name are taken from the draft, and those that it no longer names are deleted.
   virtual Lecture change(LectureId id, const Draft& draft, const Edit& edit) const = 0;
   virtual Edition remove(LectureId id) const = 0;
+  // For an id that is being published, or was to be. No lecture appears under it from now on, and
+  // one that has just appeared is removed. So are the files of any attempts.
+  virtual void retire(LectureId id) const = 0;
   // For a library that was restored: nodes drop what they knew, and take it as it is. Returns the
   // generation, which is above `known`. No new lecture gets an id up to `taken`. `prepare` is
   // told the generation before any node can see it.
@@ -163,9 +168,12 @@ class Storage {
   void require_own() const;
   // The highest id that the cluster knows to be given out. 0 if it heeds none.
   LectureId clusters_last_lecture() const { return ask_cluster().last_lecture(); }
-  // Whether the cluster knows that a lecture above that id was closed or deleted, of which this
-  // library has no trace, as after a restore.
-  bool lost_a_closed_lecture_above(LectureId id) const;
+  // As ClusterKnowledge's, also if it heeds no cluster.
+  std::optional<Editions> ask_whole_cluster() const;
+  bool tell_cluster(const Editions& news) const { return !cluster_ || cluster_->tell(news); }
+  // Whether a lecture above that id is `known` to be closed or deleted, of which this library has
+  // no trace, as after a restore.
+  bool lost_a_closed_lecture_above(LectureId id, const Editions& known) const;
 
   // A folder on this machine, for drafts and locks.
   const std::filesystem::path& local_folder() const { return local_folder_; }
@@ -177,10 +185,8 @@ class Storage {
   virtual void write_generation(EditionNumber generation, LectureId taken) const = 0;
   // Empty if it heeds no cluster. Throws as require_own() does.
   Editions ask_cluster() const;
-  // Before a new id is used, so that no restore of the library can free it.
-  void tell_cluster(LectureId taken) const {
-    if (cluster_) cluster_->tell_taken(taken);
-  }
+  // Before a new id is used, so that no restore of the library can free it. Throws if it cannot.
+  void tell_taken(LectureId id) const;
   // Whether the cluster knows a later description, so that an edit of this one would undo that.
   static bool is_behind(const Lecture& lecture, const Editions& known, EditionNumber generation);
   std::runtime_error behind(LectureId id) const;

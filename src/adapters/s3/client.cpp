@@ -99,7 +99,9 @@ struct Client::Response : Transport::Answer {
     return code == "RequestTimeout" || code == "BadDigest" || code == "XAmzContentSHA256Mismatch" ||
            code == "ExpiredToken";
   }
-  bool throttled() const { return status == 429 || (status == 503 && error_code() == "SlowDown"); }
+  bool throttled() const {
+    return status == 429 || (status == 503 && error_code().starts_with("SlowDown"));
+  }
   std::string problem() const {
     if (status == 0) return "the store does not answer: " + silence;
     std::string text =
@@ -216,6 +218,7 @@ Client::Response Client::send_once(const Request& request) const {
   if (!request.header.empty()) call.headers.push_back(request.header);
   if (request.body) call.body = request.body->bytes;
   Response response{transport_->exchange(call)};
+  if (!response.version.empty() && response.version != "null") keeps_versions_ = true;
   if (response.status == 403 ||
       (response.status == 400 && response.error_code() == "InvalidToken")) {
     response.key_changing = key_file_->changing(signer.key);
@@ -439,6 +442,44 @@ void Client::remove(const std::string& key) const {
   } catch (const Unanswered& error) {
     if (get_after_write(key)) throw Undecided(error.what());
   }
+}
+
+std::vector<Version> Client::earlier_versions(const std::string& prefix) const {
+  std::vector<Version> earlier;
+  std::set<std::string> with_latest;
+  std::set<std::string> asked;
+  for (std::string query = fmt::format("prefix={}&versions=", escaped(prefix));;) {
+    if (!asked.insert(query).second)
+      throw Unavailable("the store says that its listing goes on, but gives no further page");
+    Response response = send({.target = '?' + query, .longest_stall = kListingStall});
+    const ptree answer = parse_xml(response.body);
+    const auto page = answer.get_child_optional("ListVersionsResult");
+    if (!page && !keeps_versions_) return {};
+    response.expect_success();
+    if (!page) throw Unavailable("the store's answer is not a list of versions");
+    for (const auto& [name, entry] : *page) {
+      if (name != "Version" && name != "DeleteMarker") continue;
+      if (entry.get("IsLatest", true)) {
+        with_latest.insert(entry.get("Key", ""));
+      } else if (name == "Version") {
+        earlier.push_back({entry.get("Key", ""), entry.get("VersionId", "")});
+      }
+    }
+    if (!page->get("IsTruncated", false)) break;
+    query = fmt::format("key-marker={}&prefix={}&version-id-marker={}&versions=",
+                        escaped(page->get("NextKeyMarker", "")), escaped(prefix),
+                        escaped(page->get("NextVersionIdMarker", "")));
+  }
+  std::erase_if(earlier, [&](const Version& version) {
+    return version.id.empty() || !with_latest.contains(version.key);
+  });
+  return earlier;
+}
+
+void Client::remove(const Version& version) const {
+  Response response =
+      send({.method = "DELETE", .target = version.key + "?versionId=" + escaped(version.id)});
+  if (response.status != 404) response.expect_success();
 }
 
 }  // namespace convoy::s3

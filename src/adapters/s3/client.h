@@ -10,6 +10,7 @@
 #include <set>
 #include <stdexcept>
 #include <string>
+#include <vector>
 
 namespace convoy::s3 {
 
@@ -43,6 +44,11 @@ class Undecided : public Unavailable {
 struct Object {
   std::string bytes;
   std::string tag;  // Its ETag.
+};
+
+struct Version {
+  std::string key;
+  std::string id;
 };
 
 // A listing, as far as it has come.
@@ -92,7 +98,12 @@ class Client {
   // object is there now, or none: if an answer was lost, the other may have followed this write.
   bool put_if(const std::string& key, std::string_view bytes,
               const std::optional<std::string>& tag) const;
+  // In a bucket with versions this only hides it.
   void remove(const std::string& key) const;
+  // Those that later ones have replaced, or that a removal hides. None if the store refuses to list
+  // them, and has never shown that it keeps any.
+  std::vector<Version> earlier_versions(const std::string& prefix) const;
+  void remove(const Version& version) const;
 
  private:
   struct Request;
@@ -121,6 +132,7 @@ class Client {
   std::chrono::milliseconds patience_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<KeyFile> key_file_;
+  mutable std::atomic<bool> keeps_versions_ = false;  // Some answer has named one.
   // By how much the store's clock was ahead of this one, when it last refused a request's date.
   mutable std::atomic<std::time_t> skew_ = 0;
 };

@@ -164,6 +164,7 @@ Transport::Answer Transport::exchange(const Call& call) {
   };
   answer.repeated = attempts.count > 1;
   answer.tag = header("ETag");
+  answer.version = header("x-amz-version-id");
   answer.date = curl_getdate(header("Date"), nullptr);
   curl_easy_reset(handle);
   const std::scoped_lock lock(mutex_);

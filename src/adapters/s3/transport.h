@@ -29,6 +29,7 @@ class Transport {
     long status = 0;  // 0 if there was none.
     std::string body;
     std::string tag;
+    std::string version;
     std::string silence;     // Why there was none.
     bool stalled = false;    // That is why.
     bool too_large = false;  // Or that.

@@ -15,6 +15,13 @@ std::optional<Edition> stored_edition(const media::Storage& storage, LectureId i
   return std::nullopt;
 }
 
+// Its id may be, after a copy into a library that had lectures of its own.
+bool is_anothers(const media::Storage& storage, const Upload& upload) try {
+  return storage.describe(upload.lecture).original != upload.id;
+} catch (const media::NoSuchLecture&) {
+  return false;
+}
+
 }  // namespace
 
 LectureId lecture_of(const std::string& upload, const media::Catalogue& catalogue) {
@@ -31,6 +38,17 @@ bool was_removed(const media::Storage& storage, LectureId id) {
   return std::ranges::any_of(storage.removed(),
                              [&](const auto& note) { return note.second == id; }) &&
          storage.removal_of(id);
+}
+
+bool was_published(const media::Storage& storage, LectureId id) try {
+  return id != 0 && storage.describe(id).id == id;
+} catch (const media::NoSuchLecture&) {
+  return was_removed(storage, id);
+}
+
+bool withdraw(const media::Storage& storage, const Upload& upload) {
+  if (upload.problem == kWithdrawn && !is_anothers(storage, upload)) storage.retire(upload.lecture);
+  return !upload.cancelled() || storage.tell_cluster({.cancelled = {upload.mark()}});
 }
 
 std::optional<std::string> Deletions::record_for(LectureId id) const try {

@@ -14,6 +14,13 @@ LectureId lecture_of(const std::string& upload, const media::Catalogue& catalogu
 // For a lecture that a read did not find.
 bool was_removed(const media::Storage& storage, LectureId id);
 
+// Also if it has been removed since.
+bool was_published(const media::Storage& storage, LectureId id);
+
+// Sees to it that a discarded upload becomes no lecture, under the id that it has or after a
+// restore. It may be repeated. False if the cluster has yet to be told.
+bool withdraw(const media::Storage& storage, const Upload& upload);
+
 // How commands and studios delete lectures and originals. The deletion of a teacher's lecture is
 // recorded first, so that any of them can finish it. Every method blocks, and throws on failure.
 class Deletions {

@@ -1,10 +1,12 @@
 #include "adapters/uploads/objects.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include <fstream>
 #include <thread>
 
+#include "adapters/media/in_parallel.h"
 #include "adapters/media/turn.h"
 #include "adapters/uploads/shut_folders.h"
 
@@ -125,6 +127,17 @@ class BucketObjects final : public Objects {
 
   void remove_all(const std::string& folder) const override {
     for (const auto& [key, tag] : client_.list(folder)) client_.remove(key);
+  }
+
+  void remove_earlier_versions(const std::string& folder) const override try {
+    const std::vector<s3::Version> versions = client_.earlier_versions(folder);
+    media::in_parallel(versions.size(), [&](std::size_t at) { client_.remove(versions[at]); });
+  } catch (const s3::Unavailable& error) {
+    throw s3::Unavailable(
+        fmt::format("the bucket may keep earlier versions of the objects under {}, as {}. Under "
+                    "Object Lock they "
+                    "stay until their locks end",
+                    folder, error.what()));
   }
 
  private:

@@ -28,6 +28,8 @@ class Objects {
                       const std::optional<std::string>& tag) const = 0;
   virtual void remove(const std::string& key) const = 0;
   virtual void remove_all(const std::string& folder) const = 0;
+  // What a bucket with versions has kept of that folder's objects, as they were before.
+  virtual void remove_earlier_versions(const std::string& /*folder*/) const {}
 };
 
 // For a store whose reads may lag. Asks for some seconds, and then throws.

@@ -80,6 +80,11 @@ std::string encode(const Upload& upload) {
 
 }  // namespace
 
+std::uint64_t Upload::mark() const {
+  return static_cast<std::uint64_t>(created) << 32U |
+         std::strtoull(id.substr(0, 8).c_str(), nullptr, 16);
+}
+
 std::string name_of(State state) { return json(state); }
 
 Upload Uploads::create(Upload upload) const {

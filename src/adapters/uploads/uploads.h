@@ -42,7 +42,14 @@ struct Upload {
   bool pending() const { return state < State::kDone; }
   // Also if its teacher has since cleared it from their list.
   bool published() const { return !pending() && lecture != 0 && problem.empty(); }
+  // It was whole, so a backup of it may be published.
+  bool cancelled() const { return state == State::kDiscarded && offset == length && !published(); }
+  // For Editions::cancelled. A later upload's is higher.
+  std::uint64_t mark() const;
 };
+
+// The problem of an upload that was discarded while it had an id, but no lecture yet.
+inline constexpr const char* kWithdrawn = "it was cancelled while it was published";
 
 std::string name_of(Upload::State state);
 

@@ -36,18 +36,24 @@ struct Hearing final : Actor {
   EditionInquiry inquiry{loop};
 };
 
-std::optional<Editions> hear(const Config& config, const std::vector<Address>& nodes,
-                             bool one_will_do, LectureId taken = 0) {
+struct Heard {
+  std::optional<Editions> known;
+  bool in_full = false;  // From a director, or from every node that was asked.
+};
+
+Heard hear(const Config& config, const std::vector<Address>& nodes, bool one_will_do,
+           const Editions& news = {}) {
   net::EventLoop loop({.cluster_secret = auth::read_cluster_secret(
                            auth::KeyFolder{config.keys.folder}.cluster_secret()),
                        .encrypt_node_links = config.cluster.encrypt,
                        .handshake_threads = 0});
   Hearing hearing(loop, one_will_do);
   loop.add(hearing);
-  hearing.inquiry.ask(nodes, taken);
+  hearing.inquiry.ask(nodes, news);
   loop.run();
   hearing.inquiry.hang_up();
-  return hearing.inquiry.heard();
+  const std::size_t answers = hearing.inquiry.answers();
+  return {hearing.inquiry.heard(), answers > 0 && (one_will_do || answers == nodes.size())};
 }
 
 bool shares_a_node(const ClusterMap& map, const Config& config) {
@@ -94,33 +100,64 @@ std::vector<Address> edges_and_stream_servers(const Config& config) {
   return nodes;
 }
 
-}  // namespace
-
-std::optional<Editions> ask_for_editions(const Config& config) {
-  if (config.cluster.directors.empty()) return Editions();
-  if (auto known = hear(config, config.cluster.directors, true)) return known;
+Heard hear_cluster(const Config& config) {
+  if (config.cluster.directors.empty()) return {Editions(), true};
+  if (Heard heard = hear(config, config.cluster.directors, true); heard.known) return heard;
   return hear(config, edges_and_stream_servers(config), false);
 }
 
-// It does not stop the writer, as running nodes also learn the id from the library.
-void ClusterInquiry::tell_taken(LectureId id) {
+// An earlier release answers, but knows nothing of cancellations.
+bool has_taken(Heard heard, const Editions& news) {
+  return heard.known && heard.known->merge(news).empty();
+}
+
+}  // namespace
+
+std::optional<Editions> ask_for_editions(const Config& config) {
+  return hear_cluster(config).known;
+}
+
+bool ClusterInquiry::tell(const Editions& news) {
   const std::scoped_lock lock(mutex_);
-  if (config_.cluster.directors.empty()) return;
+  if (config_.cluster.directors.empty()) return true;
+  bool kept = false;
   try {
     const Time began = net::EventLoop::now();
-    const bool worth_trying = answered_ || began >= rest_until_;
-    const bool told = worth_trying && hear(config_, edges_and_stream_servers(config_),
-                                           began < tells_in_haste_until_, id);
-    // It has no disk, but answers the next writer, and tells the nodes when they return.
-    if (worth_trying && !told)
-      answered_ = hear(config_, config_.cluster.directors, true, id).has_value();
+    if (answered_ || began >= rest_until_) {
+      const bool in_haste = began < tells_in_haste_until_;
+      // A director answers once etcd has it.
+      kept = has_taken(hear(config_, edges_and_stream_servers(config_), in_haste, news), news) ||
+             has_taken(hear(config_, config_.cluster.directors, true, news), news);
+      answered_ = kept;
+    }
     if (const Time now = net::EventLoop::now(); now - began >= EditionInquiry::kPatience)
       tells_in_haste_until_ = now + kRestAfterSilence;
-    if (told || unheard_ == Unheard::kRefuse) return;
-    for (const auto& [folder, editions] : memories_here(config_)) leave_taken_id(folder, id);
+    if (kept || unheard_ == Unheard::kRefuse) return kept;
+    for (const auto& [folder, editions] : memories_here(config_)) {
+      leave_taken_id(folder, news.highest_lecture);
+      kept = true;
+    }
   } catch (const std::exception& error) {
-    spdlog::warn("cannot tell the cluster that the id {} is taken: {}", id, error.what());
+    spdlog::warn("cannot tell the cluster of a change to its library: {}", error.what());
+    return unheard_ != Unheard::kRefuse;
   }
+  return kept || unheard_ == Unheard::kGoOn;
+}
+
+// A director that has just started may know less than the last.
+void ClusterInquiry::learn(Editions known) {
+  if (heard_) known.merge(*heard_);
+  library_ = known.library;
+  heard_ = std::move(known);
+}
+
+std::optional<Editions> ClusterInquiry::ask_all() {
+  Heard heard = hear_cluster(config_);
+  if (!heard.known || !heard.in_full) return std::nullopt;
+  const std::scoped_lock lock(mutex_);
+  answered_ = true;
+  learn(*std::move(heard.known));
+  return heard_;
 }
 
 Editions ClusterInquiry::ask() {
@@ -130,12 +167,7 @@ Editions ClusterInquiry::ask() {
       auto known = ask_for_editions(config_);
       answered_ = known.has_value();
       if (!known && unheard_ != Unheard::kRefuse) known = remembered_here(config_);
-      if (known) {
-        // A director that has just started may know less than the last.
-        if (heard_) known->merge(*heard_);
-        library_ = known->library;
-        heard_ = std::move(known);
-      }
+      if (known) learn(*std::move(known));
       if (const Time now = net::EventLoop::now();
           now - began >= EditionInquiry::kPatience && (heard_ || unheard_ == Unheard::kGoOn))
         rest_until_ = now + kRestAfterSilence;

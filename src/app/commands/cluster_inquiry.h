@@ -25,10 +25,13 @@ class ClusterInquiry final : public media::ClusterKnowledge {
   ClusterInquiry(Config config, Unheard unheard) : config_(std::move(config)), unheard_(unheard) {}
 
   Editions ask() override;
+  std::optional<Editions> ask_all() override;
   LibraryId library() override { return library_; }
-  void tell_taken(LectureId id) override;
+  bool tell(const Editions& news) override;
 
  private:
+  void learn(Editions known);
+
   const Config config_;
   const Unheard unheard_;
   std::atomic<LibraryId> library_ = 0;

@@ -21,11 +21,12 @@ using State = uploads::Upload::State;
 
 constexpr Duration kBeatEvery = 1s;
 constexpr Duration kAbandonedAfter = 15s;
+constexpr Duration kAskAgainAfter = 500ms;
 constexpr Duration kLongestPause = 5min;
 constexpr std::uint32_t kMostFailures = 3;
 constexpr const char* kHeldBack =
     "it is hidden until you release it, as the library was restored and it may have been hidden "
-    "before that";
+    "or cancelled before that";
 
 // Each conversion may have every core, as the others may be idle.
 media::Crew crew_for(const Config::Studio& settings) {
@@ -270,8 +271,17 @@ std::string Converter::fetch_original(const Upload& upload, const Workshop& work
   });
 }
 
+Editions Converter::hear_cluster(const std::stop_token& stop) const {
+  const auto deadline = std::chrono::steady_clock::now() + kAbandonedAfter;
+  do {
+    if (auto known = storage_.ask_whole_cluster()) return *std::move(known);
+  } while (std::chrono::steady_clock::now() < deadline && rest(stop, kAskAgainAfter));
+  throw media::MachineFault("neither a director answers, nor every edge and stream server");
+}
+
 void Converter::convert(const Upload& upload, const std::stop_token& stop,
                         std::atomic<double>& progress) {
+  hear_cluster(stop);  // Or the work might be in vain.
   Workshop workshop(storage_, memory_mib_);
   const std::string hash = fetch_original(upload, workshop, stop);
   // What found no room may fit without a second copy of its pieces.
@@ -282,9 +292,11 @@ void Converter::convert(const Upload& upload, const std::stop_token& stop,
       workshop.make_lecture(draft, crew_, clerk, stop, [&](double done) { progress = done; });
   if (lecture.sources.size() != 1 || !lecture.sources.front().ends_with(hash))
     throw media::MachineFault("its working copy has changed on the studio's disk");
-  // A restore may have put back the upload of a lecture that was closed since.
+  // A restore may have put back an upload that was cancelled since, or whose lecture was closed.
+  const Editions known = hear_cluster(stop);
   const bool held_back = upload.release != media::kUnscheduled &&
-                         storage_.lost_a_closed_lecture_above(upload.last_lecture);
+                         (known.cancelled.contains(upload.mark()) ||
+                          storage_.lost_a_closed_lecture_above(upload.last_lecture, known));
   const LectureId id = upload.lecture == 0 ? storage_.claim_id() : upload.lecture;
   const auto number = [&](Upload& own) {
     own.lecture = id;
@@ -307,14 +319,9 @@ void Converter::convert(const Upload& upload, const std::stop_token& stop,
 
 // A restored record may be older than its lecture.
 LectureId Converter::lecture_made_of(const Upload& upload) const {
-  return is_published(upload.lecture) ? upload.lecture
-                                      : uploads::lecture_of(upload.id, *shelves_.look());
-}
-
-bool Converter::is_published(LectureId id) const try {
-  return id != 0 && storage_.describe(id).id == id;
-} catch (const media::NoSuchLecture&) {
-  return uploads::was_removed(storage_, id);
+  return uploads::was_published(storage_, upload.lecture)
+             ? upload.lecture
+             : uploads::lecture_of(upload.id, *shelves_.look());
 }
 
 }  // namespace convoy::studio

@@ -65,7 +65,8 @@ class Converter {
   void convert(const Upload& upload, const std::stop_token& stop, std::atomic<double>& progress);
   // 0 if it has not become one.
   LectureId lecture_made_of(const Upload& upload) const;
-  bool is_published(LectureId id) const;
+  // Waits a while for an answer that no node can know better. Throws without one.
+  Editions hear_cluster(const std::stop_token& stop) const;
   // False, and no change, if the claim has been lost.
   bool change_own(const Upload& claimed, const std::function<void(Upload&)>& edit) const;
 

@@ -77,16 +77,26 @@ void Sweep::delete_lecture(const media::Lecture& listed) const {
 
 void Sweep::plan_uploads(Plans& plans) {
   const std::set<std::string> emptied = std::exchange(emptied_, {});
+  const std::set<std::string> withdrawn = std::exchange(withdrawn_, {});
+  bool cluster_hears = true;
   for (const Upload& upload : uploads_.list()) {
     const State state = upload.state;
     if (state != State::kReceiving && state != State::kDone && state != State::kDiscarded) continue;
     const std::string thing =
         fmt::format("upload {}, {} at {}", upload.id, name_of(state), upload.offset);
+    if (upload.cancelled()) {
+      try_to_delete(thing, [&] {
+        const bool before = withdrawn.contains(upload.id);
+        if (!before && cluster_hears) cluster_hears = uploads::withdraw(storage_, upload);
+        if (before || cluster_hears) withdrawn_.insert(upload.id);
+      });
+    }
     // Its record stays, as a request that was held up may still add a part. One that has an id may
     // be a lecture that no read shows yet.
-    if (state == State::kDiscarded && upload.lecture == 0) {
+    const bool retired = upload.problem == uploads::kWithdrawn && withdrawn_.contains(upload.id);
+    if (state == State::kDiscarded && (upload.lecture == 0 || retired)) {
       try_to_delete(thing, [&] {
-        if (emptied.contains(upload.id) || deletions_.release_original(upload.id))
+        if (emptied.contains(upload.id) || deletions_.release_original(upload.id, upload.lecture))
           emptied_.insert(upload.id);
       });
     }
@@ -111,6 +121,7 @@ void Sweep::expire(const Upload& listed) const {
     });
     return;
   }
+  if (listed.problem == uploads::kWithdrawn) uploads::withdraw(storage_, listed);
   if (listed.published() || deletions_.release_original(listed.id))
     uploads_.delete_record(listed.id);
 }

@@ -34,7 +34,8 @@ class Sweep {
   const uploads::Look look_;
   const uploads::Deletions deletions_;
   uploads::Waits waits_;
-  std::set<std::string> emptied_;  // Discarded uploads whose parts this has deleted.
+  std::set<std::string> emptied_;    // Discarded uploads whose parts this has deleted,
+  std::set<std::string> withdrawn_;  // and those that it has withdrawn.
 };
 
 }  // namespace convoy::studio

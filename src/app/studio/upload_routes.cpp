@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "adapters/ingest/text.h"
+#include "adapters/uploads/deletions.h"
 #include "app/studio/disk_room.h"
 #include "app/studio/findings.h"
 #include "app/studio/lecture_edit.h"
@@ -268,17 +269,23 @@ net::HttpResponse UploadRoutes::sum_of_part(const Call& call, const Upload& uplo
 // A request may wait for any time, so one that names no revision deletes nothing that is on its way
 // to being a lecture.
 void UploadRoutes::discard(const std::string& id, const std::string& revision) const {
-  uploads_.change(id, [&](Upload& latest) {
+  const auto discarded = uploads_.change(id, [&](Upload& latest) {
     if (latest.state == State::kDiscarded) return false;
     if (revision.empty() && latest.pending() && latest.state != State::kReceiving)
       throw Refusal(409, "conflict", "it has been uploaded whole: name its revision to delete it");
     if (!revision.empty() && revision != revision_of(latest))
       throw Refusal(409, "conflict", "it has changed since that revision");
-    if (latest.pending() && latest.lecture != 0)
-      throw Refusal(409, "conflict", "it is being published");
+    if (latest.state != State::kDone && latest.lecture != 0) {
+      if (!uploads::was_published(storage_, latest.lecture)) {
+        latest.problem = uploads::kWithdrawn;
+      } else if (latest.pending()) {
+        throw Refusal(409, "conflict", "it has become a lecture");
+      }
+    }
     latest.state = State::kDiscarded;
     return true;
   });
+  if (discarded) uploads::withdraw(storage_, *discarded);  // The sweep does what is left.
 }
 
 void UploadRoutes::retry(const std::string& id) const {

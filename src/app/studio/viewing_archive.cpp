@@ -315,12 +315,19 @@ void ViewingArchive::erase(std::uint64_t student, std::int64_t now) const {
     objects_.put_if(fmt::format("{}.{}", note, row), "erased", std::nullopt);
   scrub(objects_, {{student, erasure}}, failures);
   failures.throw_first();
+  forget_earlier_versions();
 }
 
 void ViewingArchive::repeat(const Erasures& erased) const {
   Failures failures(objects_);
   scrub(objects_, erased, failures);
   failures.throw_first();
+  forget_earlier_versions();
+}
+
+void ViewingArchive::forget_earlier_versions() const {
+  for (const char* folder : {uploads::kViewings, kFigures})
+    objects_.remove_earlier_versions(folder);
 }
 
 }  // namespace convoy::studio

@@ -36,6 +36,8 @@ class ViewingArchive {
   void erase(std::uint64_t student, std::int64_t now) const;
   // The same for earlier erasures, which a restore may have undone. Later rows stay.
   void repeat(const Erasures& erased) const;
+  // A bucket with versions keeps what was erased or has expired. Both of the above end with this.
+  void forget_earlier_versions() const;
 
  private:
   Erasures erasures() const;

@@ -67,6 +67,7 @@ void ViewingDesk::tidy() try {
   expiry_.forget_lectures(storage_.removed(), *catalogue);
   if (!attributed_) archive_.attribute_figures(*catalogue);
   attributed_ = true;
+  archive_.forget_earlier_versions();
 } catch (const std::exception& error) {
   spdlog::error("cannot tidy the notes on viewings: {}", error.what());
 }

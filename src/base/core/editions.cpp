@@ -59,6 +59,11 @@ Editions Editions::merge(const Editions& other) {
   }
   if (other.highest_lecture > highest_lecture)
     news.highest_lecture = highest_lecture = other.highest_lecture;
+  for (const std::uint64_t mark : other.cancelled) {
+    if (cancelled.insert(mark).second) news.cancelled.insert(mark);
+  }
+  for (; cancelled.size() > kCancelledKept; cancelled.erase(cancelled.begin()))
+    news.cancelled.erase(*cancelled.begin());
   Editions closed = merge_closings(other);
   news.closings = std::move(closed.closings);
   news.removals = std::move(closed.removals);
@@ -119,7 +124,7 @@ EditionNumber Editions::removal_of(LectureId id) const {
 }
 
 void Editions::forget_library() {
-  Editions kept{.highest_lecture = adopted == 0 ? 0 : last_lecture()};
+  Editions kept{.highest_lecture = adopted == 0 ? 0 : last_lecture(), .cancelled = cancelled};
   if (adopted != 0 && library == kUnnamedLibrary) kept.closings = std::move(closings);
   *this = std::move(kept);
 }

@@ -43,6 +43,7 @@ struct Editions {
   static constexpr std::size_t kKept = 500;
   // Of closings, and of removals. So many fill a third of a message between nodes.
   static constexpr std::size_t kClosingsKept = 500'000;
+  static constexpr std::size_t kCancelledKept = 10'000;
   static constexpr EditionNumber kSettled = 1;
 
   // Where the order began anew, after the library was restored. Lower numbers count as 0.
@@ -59,6 +60,9 @@ struct Editions {
   std::set<std::pair<LectureId, EditionNumber>> closings;
   // Every removal since the generation began. Putting the lecture back undoes one.
   std::map<LectureId, EditionNumber> removals;
+  // The marks of whole uploads that were cancelled. The highest are kept. They outlast generations
+  // and libraries, so that no backup of one is published.
+  std::set<std::uint64_t> cancelled;
 
   // Returns what was new here, and is kept. Of two libraries, the one that was adopted later stays.
   Editions merge(const Editions& other);

@@ -327,6 +327,7 @@ Editions encode(const convoy::Editions& editions) {
     message.add_removed_lectures(id);
     message.add_removals(number);
   }
+  message.mutable_cancelled()->Add(editions.cancelled.begin(), editions.cancelled.end());
   return message;
 }
 
@@ -347,6 +348,7 @@ convoy::Editions decode(const Editions& message) {
     editions.removals.emplace_hint(editions.removals.end(), message.removed_lectures(at),
                                    message.removals(at));
   }
+  editions.cancelled.insert(message.cancelled().begin(), message.cancelled().end());
   return editions;
 }
 

@@ -40,6 +40,9 @@ void EditionExchange::consult_library() {
 void EditionExchange::take(const Editions& editions) {
   const Editions news = known_.merge(editions);
   if (unsent_) unsent_->merge(news);
+  // A library that no director has gone by may be another cluster's.
+  lasting_news_ |= known_.adopted != 0 &&
+                   (news.highest_lecture != 0 || !news.closings.empty() || !news.removals.empty());
 }
 
 void EditionExchange::add_to(control::ToDirector& message) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/core/editions.h"
 
@@ -30,19 +31,20 @@ class EditionExchange {
   bool waiting() const { return waiting_; }
   // Takes in what the library has read.
   void consult_library();
-  // Takes in an id that the library may not show yet.
-  void note_taken(LectureId id) { take({.highest_lecture = id}); }
+  // Takes in what a writer tells, which the library may not show.
+  void take(const Editions& editions);
   void add_to(control::ToDirector& message);
+  // Whether it has taken in, since the last call, something that must outlast a restore.
+  bool take_lasting_news() { return std::exchange(lasting_news_, false); }
 
  private:
-  void take(const Editions& editions);
-
   EditionFollower* library_;
   Editions known_;
   std::optional<Editions> unsent_;  // Absent until the director has answered.
   std::shared_ptr<const Editions> librarys_;
   std::uint64_t receipt_ = 0;
   bool waiting_ = true;
+  bool lasting_news_ = false;
 };
 
 }  // namespace convoy

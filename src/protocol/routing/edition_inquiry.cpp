@@ -18,10 +18,10 @@ const std::string& question() {
 
 }  // namespace
 
-void EditionInquiry::ask(const std::vector<Address>& nodes, LectureId taken) {
-  control::ToDirector news;
-  if (taken != 0) news.mutable_editions()->set_highest_lecture(taken);
-  const Bytes message = make_bytes(question() + news.SerializeAsString());
+void EditionInquiry::ask(const std::vector<Address>& nodes, const Editions& news) {
+  control::ToDirector told;
+  if (!news.empty()) *told.mutable_editions() = control::encode(news);
+  const Bytes message = make_bytes(question() + told.SerializeAsString());
   for (const Address& node : nodes) {
     const LinkId link = network_.dial_node(node, *this);
     links_.insert(link);
@@ -37,11 +37,11 @@ bool EditionInquiry::is_question(std::string_view message) {
   return message.starts_with(question());
 }
 
-LectureId EditionInquiry::taken_in(std::string_view asked) {
+Editions EditionInquiry::news_in(std::string_view asked) {
   control::ToDirector parsed;
-  return parsed.ParseFromArray(asked.data(), static_cast<int>(asked.size()))
-             ? parsed.editions().highest_lecture()
-             : 0;
+  if (!parsed.ParseFromArray(asked.data(), static_cast<int>(asked.size()))) return {};
+  const Editions told = control::decode(parsed.editions());
+  return {.highest_lecture = told.highest_lecture, .cancelled = told.cancelled};
 }
 
 Bytes EditionInquiry::answer(const Editions& known) {
@@ -60,7 +60,7 @@ void EditionInquiry::on_message(Time /*now*/, LinkId link, Encoding /*encoding*/
   }
   if (!heard_) heard_.emplace();
   heard_->merge(control::decode(parsed.editions()));
-  links_.erase(link);
+  answers_ += links_.erase(link);
   network_.close(link);
 }
 

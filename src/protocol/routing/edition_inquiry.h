@@ -18,16 +18,17 @@ class EditionInquiry final : public LinkHandler {
 
   explicit EditionInquiry(Network& network) : network_(network) {}
 
-  // They can also be told of an id that has just been `taken`.
-  void ask(const std::vector<Address>& nodes, LectureId taken = 0);
+  // They can also be told of an id that has just been taken, and of cancelled uploads.
+  void ask(const std::vector<Address>& nodes, const Editions& news = {});
   void hang_up();
   bool awaits_some() const { return !links_.empty(); }
+  std::size_t answers() const { return answers_; }
   // All the answers so far, merged.
   const std::optional<Editions>& heard() const { return heard_; }
 
   // For those who are asked.
   static bool is_question(std::string_view message);
-  static LectureId taken_in(std::string_view asked);
+  static Editions news_in(std::string_view asked);
   static Bytes answer(const Editions& known);
 
   void on_message(Time now, LinkId link, Encoding encoding, std::string_view message) override;
@@ -37,6 +38,7 @@ class EditionInquiry final : public LinkHandler {
   Network& network_;
   std::set<LinkId> links_;
   std::optional<Editions> heard_;
+  std::size_t answers_ = 0;
 };
 
 }  // namespace convoy

@@ -167,6 +167,8 @@ bool Member::others_have_room() const {
 Time Member::poll(Time now) {
   if (now >= limits_.forfeit_ends()) limits_.end_forfeit();
   if (now - control::kSilenceLimit > poll_due_) limits_.forfeit_zone_level(now);
+  editions_.consult_library();
+  if (editions_.take_lasting_news()) remember(memory_due_ = now);
   return poll_due_ = std::min({stalls_.poll(now, poll_due_, taken_out_), consult_witnesses(now),
                                tend_link(now), learn_without_director(now),
                                claims_.poll(now, joined_), limits_.forfeit_ends()});
@@ -209,8 +211,8 @@ void Member::Questions::on_message(Time now, LinkId link, Encoding encoding,
   EditionExchange& editions = member.editions_;
   editions.consult_library();
   if (editions.waiting() && editions.known().empty()) return member.network_.close(link);
-  if (const LectureId taken = EditionInquiry::taken_in(message); taken != 0) {
-    editions.note_taken(taken);
+  if (const Editions news = EditionInquiry::news_in(message); !news.empty()) {
+    editions.take(news);
     member.remember(member.memory_due_ = now);
   }
   member.network_.send(link, Encoding::kBinary, EditionInquiry::answer(editions.known()));

@@ -24,6 +24,7 @@ Director::Director(Network& network, Etcd& etcd, const MemberConfig& config,
       member_(network, config),
       election_(etcd, name_ + " at " + config.self.address),
       record_(etcd),
+      library_record_(etcd),
       rivals_(network, config.directors, name_) {}
 
 Director::~Director() = default;
@@ -61,6 +62,7 @@ void Director::tick(Time now) {
                                        member_.cluster_clock(now), reserve_nodes_);
     leader_->editions().take(member_.editions());
     record_.reset();
+    library_record_.reset();
     for (const auto& [link, since] : std::exchange(waiting_, {})) leader_->on_open(now, link);
   } else if (!election_.elected() && leader_) {
     spdlog::warn("{} steps down for another director", name_);
@@ -74,6 +76,7 @@ void Director::tick(Time now) {
   });
   if (!leader_) return;
   record_.poll(now, leader_->roster());
+  library_record_.poll(now, leader_->editions());
   leader_->tick(now);
 }
 

@@ -6,6 +6,7 @@
 #include "base/core/network.h"
 #include "protocol/routing/member.h"
 #include "roles/director/election.h"
+#include "roles/director/library_record.h"
 #include "roles/director/member_record.h"
 #include "roles/director/rival_watch.h"
 #include "roles/director/zone_outlook.h"
@@ -53,6 +54,7 @@ class Director : public Actor, public LinkHandler {
   Member member_;
   Election election_;
   MemberRecord record_;
+  LibraryRecord library_record_;
   RivalWatch rivals_;
   std::unique_ptr<Leader> leader_;
   std::map<LinkId, Time> waiting_;  // Members who called while it was not elected, and since when.

@@ -36,6 +36,15 @@ class EditionRelay {
     return learned >= receipt && learned <= receipt_;
   }
 
+  // It rises with each piece of news.
+  std::uint64_t receipt() const { return receipt_; }
+  // Whether it has been given what etcd holds of the library that it knows.
+  bool recalled() const { return recalled_ == known_.library; }
+  void note_recalled() { recalled_ = known_.library; }
+  // Whether etcd has its part of the news up to that receipt.
+  bool kept(std::uint64_t receipt) const { return kept_ && covers(*kept_, receipt); }
+  void note_kept(std::uint64_t receipt) { kept_ = receipt; }
+
  private:
   std::uint64_t announce(const Editions& editions);
   Bytes encode(const Editions& editions) const;
@@ -45,6 +54,8 @@ class EditionRelay {
   Editions known_;
   Bytes all_;  // Null when out of date.
   std::uint64_t receipt_;
+  std::optional<LibraryId> recalled_;
+  std::optional<std::uint64_t> kept_;
   std::map<EditionNumber, std::uint64_t> announced_;  // The latest, with their receipts.
 };
 

@@ -225,9 +225,20 @@ void Leader::answer_inquiry(Time now, LinkId link, std::string_view question) {
         const Peer& peer = entry.second;
         return peer.reported && (peer.role == NodeRole::kEdge || peer.role == NodeRole::kStream);
       });
-  if (!taken_over_ || !informed) return drop(now, link);
-  editions_.take({.highest_lecture = EditionInquiry::taken_in(question)});
-  network_.send(link, Encoding::kBinary, EditionInquiry::answer(editions_.known()));
+  if (!taken_over_ || !informed || !editions_.recalled()) return drop(now, link);
+  const Editions news = EditionInquiry::news_in(question);
+  if (news.empty())
+    return network_.send(link, Encoding::kBinary, EditionInquiry::answer(editions_.known()));
+  editions_.take(news);
+  peers_.at(link).awaits_keeping = editions_.receipt();
+}
+
+void Leader::answer_writers() {
+  for (auto& [link, peer] : peers_) {
+    if (!peer.awaits_keeping || !editions_.kept(*peer.awaits_keeping)) continue;
+    peer.awaits_keeping.reset();
+    network_.send(link, Encoding::kBinary, EditionInquiry::answer(editions_.known()));
+  }
 }
 
 void Leader::send_editions(const Bytes& bytes) {
@@ -280,6 +291,7 @@ void Leader::tick(Time now) {
   if (!taken_over_) return;
 
   editions_.settle();
+  answer_writers();
   pass_claims_on();
   for (const LinkId link : roster_.expire(now)) {
     network_.close(link);

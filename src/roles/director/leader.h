@@ -55,6 +55,8 @@ class Leader : public LinkHandler {
     bool reported = false;
     bool welcomed = false;
     std::uint64_t learned = 0;
+    // Of a writer's inquiry, which is answered once etcd has the news with this receipt.
+    std::optional<std::uint64_t> awaits_keeping;
 
     bool gets_editions() const { return !name.empty() && role != NodeRole::kStore; }
     bool gets_map() const { return role == NodeRole::kEdge || role == NodeRole::kDirector; }
@@ -70,6 +72,7 @@ class Leader : public LinkHandler {
   const Bytes& encoded_map();
   void publish(const MapDelta& delta);
   void answer_inquiry(Time now, LinkId link, std::string_view question);
+  void answer_writers();
   void send_editions(const Bytes& bytes);
   void pass_claims_on();
   void drop(Time now, LinkId link);

@@ -20,9 +20,10 @@ using ::testing::Optional;
 struct MadeUpCluster : ClusterKnowledge {
   Editions ask() override { return known; }
   LibraryId library() override { return known.library; }
-  void tell_taken(LectureId id) override { told.push_back(id); }
+  std::optional<Editions> ask_all() override { return known; }
+  bool tell(const Editions& /*news*/) override { return keeps_news; }
   Editions known;
-  std::vector<LectureId> told;
+  bool keeps_news = true;
 };
 
 class OwnLibraryTest : public ScratchTest {
@@ -229,6 +230,14 @@ TEST_F(OwnLibraryTest, AWriterThatFreezesWhileItClearsDraftsHoldsNobodyUp) {
   const auto live = begun.get();
   publish(1);
   EXPECT_TRUE(fs::exists(live->path()));
+}
+
+TEST_F(OwnLibraryTest, AnIdThatNoDiskOfTheClusterKeepsIsNotUsed) {
+  folder.create();
+  cluster->keeps_news = false;
+  EXPECT_ANY_THROW(writer.claim_id());
+  cluster->keeps_news = true;
+  EXPECT_GE(writer.claim_id(), kFirstIngestedLecture);
 }
 
 }  // namespace

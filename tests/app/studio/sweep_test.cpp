@@ -188,5 +188,23 @@ TEST_F(SweepTest, AnOriginalStaysWhileAnyLectureHasItOrMayHaveIt) {
   EXPECT_EQ(original(upload), "");
 }
 
+TEST_F(SweepTest, ItFinishesTheCancellationOfAnUploadThatWasBeingPublished) {
+  for (const bool appeared : {false, true}) {
+    const std::string id = begin(1);
+    uploads.append(id, 0, "a");
+    const LectureId lecture = appeared ? publish(1, {.original = id}) : folder.claim_id();
+    uploads.change(id, [&](Upload& upload) {
+      upload.state = State::kDiscarded;
+      upload.lecture = lecture;
+      upload.problem = uploads::kWithdrawn;
+      return true;
+    });
+    Sweep(folder, *objects, uploads, [this] { return shelves.look(); }).run();
+    EXPECT_ANY_THROW(publish(1, {.id = lecture}));
+    EXPECT_TRUE(folder.list().empty());
+    EXPECT_EQ(original(id), "");
+  }
+}
+
 }  // namespace
 }  // namespace convoy::studio

@@ -92,6 +92,30 @@ TEST_F(EditionsTest, AnEdgeThatMissedAClosingAndFindsNoDirectorWaitsForAnotherNo
   EXPECT_EQ(lesson.value_or(Editions()).lectures[kLecture], kClosing);
 }
 
+TEST_F(EditionsTest, AClosingThatAnEdgeReadsWithNoDirectorOutlastsItsRestart) {
+  plane.node("e0").library.read({.library = 7});
+  wait(2s);
+  for (const char* director : {"d0", "d1"}) plane.kill(director);
+  plane.node("e0").library.read({.lectures = {{kLecture, kClosing}}});
+  wait(5s);
+  plane.kill("e0");
+  plane.start("e0");
+  EXPECT_THAT(plane.member("e0").editions().closings_of(kLecture), ElementsAre(kClosing.closed));
+}
+
+TEST_F(EditionsTest, ADirectorKnowsIdsAndClosingsThoughOnlyANodeThatMissedThemStarts) {
+  plane.node("e0").library.read({.library = 7});
+  wait(2s);
+  plane.kill("s0");
+  plane.node("e0").library.read({.lectures = {{kLecture, kClosing}}, .highest_lecture = kLecture});
+  wait(2s);
+  for (const char* node : {"d0", "d1", "e0", "e1", "e2"}) plane.kill(node);
+  for (const char* node : {"d0", "s0"}) plane.start(node);
+  wait(15s);
+  EXPECT_EQ(plane.member("s0").editions().highest_lecture, kLecture);
+  EXPECT_THAT(plane.member("s0").editions().closings_of(kLecture), ElementsAre(kClosing.closed));
+}
+
 TEST_F(EditionsTest, ADrainedEdgeThatFallsSilentHasNotConfirmed) {
   plane.admin("PUT", "drains/e1");
   wait(1s);
