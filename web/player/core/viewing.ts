@@ -462,8 +462,9 @@ export class Viewing implements FeedListener, Saving {
   }
 
   onRefused(reason: Refusal, retry: number, cause?: Cause): void {
-    const { saver, options } = this;
-    this.posts = (reason === "unreachable" || reason === "replaced") && options.post !== undefined;
+    const { saver, options, environment } = this;
+    const mayPost = options.post !== undefined && !environment.tokenRefused;
+    this.posts = mayPost && (reason === "unreachable" || reason === "replaced");
     // The request may have carried a save.
     if (this.posts && saver.unsettled !== saver.acknowledged) saver.onLinkChanged(true);
     const full = reason === "no_slot" || reason === "edge_full";
