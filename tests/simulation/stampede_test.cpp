@@ -145,20 +145,37 @@ TEST(Stampede, AStandbyWhosePlayerHasVanishedIsClosed) {
   EXPECT_EQ(links(), before - 6);
 }
 
-TEST(Stampede, EdgesThatAreAllToldToStopServeOnAndTakeTurns) {
+TEST(Stampede, EdgesThatAreAllToldToStopServeOnAndHandTheirViewersToTheLast) {
   Simulation simulation(kSeed, {.slots = 200});
   Cluster& cluster = simulation.cluster();
-  const std::size_t audience = add_loners(simulation, 1s, 8s, 12s);
+  const std::size_t audience = add_cohort(simulation, "early", 100, 30s);
+  const std::size_t newcomers = add_loners(simulation, 6s, 13s, 30s);
+  simulation.run_until(5s);
   for (EdgeNode& edge : cluster.edges) edge.begin_drain();
-  simulation.run_until(9s);
-  EXPECT_THAT(simulation.findings(audience).refusals, ::testing::IsEmpty());
+  simulation.run_until(14s);
+  EXPECT_THAT(simulation.findings(newcomers).refusals, ::testing::IsEmpty());
+  for (const std::size_t index : {0, 1}) {
+    ASSERT_EQ(cluster.edges[index]->edge.viewers(), 0U);
+    cluster.kill(cluster.edges[index]);
+  }
+  simulation.run_until(15s);
+  EXPECT_FALSE(cluster.edges[2]->member.turns_newcomers_away());
+  cluster.repair(cluster.edges[0]);
+  simulation.run_until(25s);
+  EXPECT_EQ(cluster.edges[2]->edge.viewers(), 0U);
+  finish_with_no_harm_to(simulation, {audience, newcomers});
+}
+
+TEST(Stampede, EdgesThatAreAllToldToStopTakeTurnsIfTheLastIsFull) {
+  Simulation simulation(kSeed, {.edge = {.capacity = kViewers / 2}, .slots = 200});
+  Cluster& cluster = simulation.cluster();
+  const std::size_t audience = add_loners(simulation, 1s, 4s, 20s);
+  simulation.run_until(5s);
+  for (EdgeNode& edge : cluster.edges) edge.begin_drain();
+  simulation.run_until(15s);
   EXPECT_DOUBLE_EQ(cluster.edges[0]->member.drain_share(), 1.0 / 3);
   EXPECT_DOUBLE_EQ(cluster.edges[1]->member.drain_share(), 2.0 / 3);
-  cluster.kill(cluster.edges[0]);
-  cluster.repair(cluster.edges[0]);
-  simulation.run_until(11s);
-  EXPECT_DOUBLE_EQ(cluster.edges[1]->member.drain_share(), 1);
-  EXPECT_TRUE(cluster.edges[1]->member.turns_newcomers_away());
+  EXPECT_DOUBLE_EQ(cluster.edges[2]->member.drain_share(), 1);
   finish_with_no_harm_to(simulation, {audience});
 }
 

@@ -9,6 +9,7 @@ export interface Indicator {
 }
 
 const WINDOW_SECONDS = 60;
+const FRAMES_PER_SECOND = 25;
 const SERVING = ["up", "full", "draining", "sick", "probation"];
 const SHORTAGES = [
   ["refused_slots", "stream slots"],
@@ -69,6 +70,15 @@ function areManyHeldUp({ held_up = 0, receiving }: Moment): boolean {
   return held_up >= Math.max(20, 0.05 * receiving);
 }
 
+/**
+ * A frame that leaves 50 ms late breaks no promise, and any rush has a few. A stall that costs an
+ * edge's viewers the rate makes about one in a hundred of their minute's frames late.
+ */
+function areManyLate(history: Moment[], late: number): boolean {
+  const viewers = Math.max(0, ...lastMinute(history).map(({ receiving }) => receiving));
+  return late > 0.001 * viewers * FRAMES_PER_SECOND * WINDOW_SECONDS;
+}
+
 /** Sets the last minute against each promise. `status` is absent if the director does not answer. */
 export function indicators(history: Moment[], status: Status | undefined): Indicator[] {
   const gain = gainsIn(history);
@@ -89,7 +99,7 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
     starved,
   ].filter(Boolean);
   const totals = status?.totals;
-  const lateFaults = gain("late_frames") + (totals && areManyHeldUp(totals) ? 1 : 0);
+  const isLate = areManyLate(history, gain("late_frames")) || (totals && areManyHeldUp(totals));
   const lateness = [
     totals?.held_up && `${share(totals.held_up, totals.receiving)} of viewers are losing it now`,
     `${said("late_frames")} frames left late`,
@@ -98,7 +108,7 @@ export function indicators(history: Moment[], status: Status | undefined): Indic
   const busiest = status?.lectures[0];
   return [
     judge("Order", breaks.length, breaks.join(", ") || "no viewer interrupted"),
-    starved ? judge("Rate", 1, starved) : judge("Rate", lateFaults, lateness.join(", ")),
+    starved ? judge("Rate", 1, starved) : judge("Rate", isLate ? 1 : 0, lateness.join(", ")),
     outage
       ? judge("Start", 1, outage)
       : judge(

@@ -112,6 +112,16 @@ test("the rate is not fine while many viewers lose it, though no frame left late
   assert.deepEqual(verdicts(after(300)), ["fine", "check", "fine", "fine"]);
 });
 
+test("a few late frames in a rush are no fault of the rate, but those of a stall are", () => {
+  const after = (late_frames: number): Moment[] => [
+    moment(0, 0),
+    moment(40, 0),
+    { ...moment(90, 0), receiving: 400, late_frames },
+  ];
+  assert.deepEqual(verdicts(after(32)), ["fine", "fine", "fine", "fine"]);
+  assert.deepEqual(verdicts(after(200 * 12)), ["fine", "check", "fine", "fine"]);
+});
+
 test("no report is never read as fine", () => {
   const quiet = [moment(0, 0), moment(30, 0), moment(90, 0)];
   const unknown = Array(4).fill("unknown");

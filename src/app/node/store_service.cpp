@@ -1,12 +1,12 @@
 #include "app/node/service.h"
 #include "app/node/store_node.h"
+#include "roles/store/caller.h"
 
 namespace convoy::node {
 namespace {
 
 store::StoreNodeOptions options_from(const Context& context) {
   const NodeConfig& node = context.addresses;
-  if (node.data.empty()) throw std::runtime_error("a store replica needs a folder: give --data");
   return {node.listen,
           node.advertise,
           node.data,
@@ -38,6 +38,7 @@ class StoreService final : public Service {
     condition.shards = stats.shards;
     condition.voters = stats.voters;
     condition.newcomer = stats.newcomer;
+    condition.store_version = store::kStoreVersion;
   }
 
   // The shortest drain is enough to tell the director why it goes.

@@ -23,6 +23,7 @@ struct Condition {
   std::optional<bool> has_lectures;
   std::uint32_t voters = 0;  // For a replica: how many its shard has.
   bool newcomer = false;     // Its shard is growing, and also needs a majority of the others.
+  std::uint32_t store_version = 0;  // For a replica: its kStoreVersion. 0 up to 0.7.0.
 
   bool operator==(const Condition&) const = default;
 };

@@ -369,6 +369,7 @@ void Member::send(control::ToDirector& message) {
     condition.set_shards(config_.condition->shards);
     condition.set_voters(config_.condition->voters);
     condition.set_newcomer(config_.condition->newcomer);
+    condition.set_store_version(config_.condition->store_version);
   }
   network_.send(link_, Encoding::kBinary, make_bytes(message.SerializeAsString()));
 }

@@ -153,7 +153,9 @@ AdminResponse serve_drain(const Director& director, Leader& leader, Time now,
                           std::string_view method, const NodeName& name) {
   Roster& roster = leader.roster();
   if (!roster.entries().contains(name)) return fail(404, "no node has that name");
-  if (method == "PUT" || method == "DELETE") {
+  if (method == "DELETE" && roster.entries().at(name).info.role == NodeRole::kStore) {
+    leader.pardon(now, name);  // It has no drain, but may be sick.
+  } else if (method == "PUT" || method == "DELETE") {
     if (const auto problem = roster.order_drain(now, name, method == "PUT", leader.clock(now)))
       return fail(409, *problem);
     if (method == "DELETE") leader.pardon(now, name);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/routing/control_link.h"
+#include "roles/director/strandings.h"
 
 namespace convoy {
 namespace {
@@ -28,7 +29,13 @@ void Health::hear(Time now, const NodeName& name, Condition condition) {
   Heard& heard = heard_.try_emplace(name, Heard{now, now, {}}).first->second;
   if (now - heard.when > kReportOverdue) heard.settled = now + kReportOverdue;
   heard.when = now;
+  if (condition.shard != 0 && condition.obstacle.empty())
+    store_version_ = std::max(store_version_, condition.store_version);
   heard.condition = std::move(condition);
+}
+
+bool Health::is_left_behind(const Condition& condition) const {
+  return condition.shard != 0 && condition.store_version < store_version_;
 }
 
 const Condition* Health::condition_of(Time now, const Roster::Entry& node) const {
@@ -46,7 +53,8 @@ bool Health::is_missing(Time now, const Roster::Entry& node) const {
 
 bool Health::serves(Time now, const Roster::Entry& node) const {
   const Condition* condition = condition_of(now, node);
-  return condition != nullptr && condition->obstacle.empty() && !node.info.draining;
+  return condition != nullptr && condition->obstacle.empty() && !node.info.draining &&
+         !is_left_behind(*condition);
 }
 
 std::string_view Health::state_of(Time now, const Roster::Entry& node) const {
@@ -63,7 +71,9 @@ std::string_view Health::state_of(Time now, const Roster::Entry& node) const {
 
 std::string Health::obstacle_of(Time now, const Roster::Entry& node) const {
   const Condition* condition = condition_of(now, node);
-  return condition != nullptr ? condition->obstacle : "";
+  if (condition == nullptr) return "";
+  return is_left_behind(*condition) ? "runs an earlier release, which the store refuses"
+                                    : condition->obstacle;
 }
 
 // After a freeze its first beat may come without a report.
@@ -91,6 +101,7 @@ std::vector<Health::Shard> Health::shards(Time now) const {
     if (condition->shard == 0 || condition->shard > shards.size()) continue;
     Shard& shard = shards[condition->shard - 1];
     shard.quorum = std::max(shard.quorum, condition->voters / 2 + 1);
+    shard.voters = std::max(shard.voters, condition->voters);
     if (condition->newcomer) shard.old_quorum = kQuorumOfThree;
     if (!serves(now, node)) continue;
     shard.serving.push_back(&node);
@@ -128,6 +139,43 @@ void Health::add_shard_troubles(Time now, std::vector<std::string>& troubles) co
   }
 }
 
+// The roster lacks a replica that died before etcd lost its data, or long ago. And one that was
+// told to stop is missed all the same.
+void Health::add_absent_replicas(Time now, std::vector<std::string>& troubles) const {
+  const std::vector<Shard> all = shards(now);
+  std::vector<std::uint32_t> accounted_for(all.size());
+  for (const auto& [name, node] : roster_.entries()) {
+    const auto heard = heard_.find(name);
+    const std::uint32_t shard = heard == heard_.end() ? 0 : heard->second.condition.shard;
+    if (shard != 0 && shard <= all.size() && !node.leaving) ++accounted_for[shard - 1];
+  }
+  for (std::size_t index = 0; index < all.size(); ++index) {
+    const Shard& shard = all[index];
+    if (accounted_for[index] >= shard.voters || shard.serving.size() < shard.quorum) continue;
+    troubles.push_back(fmt::format(
+        "Shard {} is not whole, with {} of its {} replicas serving: see `convoy positions status`.",
+        index + 1, shard.serving.size(), shard.voters));
+  }
+}
+
+std::set<NodeName> Health::cut_off_edges(Time now) const {
+  std::uint64_t reached = 0;
+  std::vector<const Roster::Entry*> edges;
+  for (const auto& [name, node] : roster_.entries()) {
+    if (node.info.role != NodeRole::kEdge || condition_of(now, node) == nullptr) continue;
+    edges.push_back(&node);
+    if (is_heard(now, node) && now - node.reach_changed >= kLongestDisagreement)
+      reached |= node.shards_reached;
+  }
+  std::set<NodeName> names;
+  for (const Roster::Entry* edge : edges) {
+    if ((reached & ~edge->shards_reached) != 0 &&
+        now - edge->reach_changed >= kLongestDisagreement && !edge->leaving && !edge->drained())
+      names.insert(edge->info.name);
+  }
+  return names;
+}
+
 bool Health::is_saving(Time now) const {
   std::vector<std::string> troubles;
   add_shard_troubles(now, troubles);
@@ -145,6 +193,8 @@ std::vector<std::string> Health::troubles(Time now) const {
       troubles.push_back(fmt::format("No {} is ready: nobody can start a lecture.", noun));
   }
   add_shard_troubles(now, troubles);
+  add_absent_replicas(now, troubles);
+  const std::set<NodeName> cut_off = cut_off_edges(now);
 
   // A rack's failure is one line, and not fifty.
   std::map<std::string, std::vector<NodeName>> afflicted;
@@ -156,6 +206,9 @@ std::vector<std::string> Health::troubles(Time now) const {
       afflicted[node.alive ? "No report" : "Down"].push_back(name);
     } else if (!obstacle.empty() && !node.leaving && !node.drain_ordered) {
       afflicted[fmt::format("Not ready ({})", obstacle)].push_back(name);
+    } else if (cut_off.contains(name)) {
+      afflicted["Cut off from the position store, so places are not being saved there"].push_back(
+          name);
     } else if (const Condition* condition = condition_of(now, node);
                condition != nullptr && !condition->trouble.empty()) {
       afflicted[fmt::format("Impaired ({})", condition->trouble)].push_back(name);

@@ -12,6 +12,7 @@ class Health {
  public:
   struct Shard {
     std::uint32_t quorum = 2;
+    std::uint32_t voters = 0;  // 0 if no replica says.
     std::vector<const Roster::Entry*> serving;
     // While it grows: those of `serving` that it had before, of which a quorum needs so many too.
     std::uint32_t old_quorum = 0;
@@ -48,11 +49,17 @@ class Health {
 
   // Null unless the node reports.
   const Condition* condition_of(Time now, const Roster::Entry& node) const;
+  // Those that have for a while lacked a shard that another edge reaches.
+  std::set<NodeName> cut_off_edges(Time now) const;
   bool is_missing(Time now, const Roster::Entry& node) const;
+  // It thinks that it serves, but the others have gone on to another format, and refuse it.
+  bool is_left_behind(const Condition& condition) const;
   void add_shard_troubles(Time now, std::vector<std::string>& troubles) const;
+  void add_absent_replicas(Time now, std::vector<std::string>& troubles) const;
 
   const Roster& roster_;
   std::map<NodeName, Heard> heard_;
+  std::uint32_t store_version_ = 0;  // The highest with which a replica has served.
 };
 
 }  // namespace convoy

@@ -104,6 +104,7 @@ bool Leader::take(Time now, LinkId link, Peer& peer, const control::ToDirector& 
                   condition.trouble(),  condition.locks_out(), condition.keyless()};
   heard.voters = condition.voters();
   heard.newcomer = condition.newcomer();
+  heard.store_version = condition.store_version();
   if (condition.has_has_lectures()) heard.has_lectures = condition.has_lectures();
   roster_.note_condition(now, peer.name, heard);
   health_.hear(now, peer.name, heard);

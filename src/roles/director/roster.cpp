@@ -84,7 +84,7 @@ bool has_spent_allowance(const Roster::Entry& edge) {
 }
 
 void update_draining(Time now, Roster::Entry& entry) {
-  const bool passes = entry.leaving || entry.stranded;
+  const bool passes = (entry.leaving && !entry.stays_last) || entry.stranded;
   const bool draining = entry.drain_ordered || passes || entry.taken_out;
   if (std::exchange(entry.info.draining, draining) != draining) entry.draining_since = now;
   entry.info.drain_passes = passes && !entry.drain_ordered;
@@ -185,6 +185,7 @@ LinkId Roster::join(Time now, const NodeInfo& node, LinkId link, std::optional<b
   if (std::exchange(entry.process, process) != process) {
     entry.impairment = Impairment::kNone;
     entry.unfit_since = kNever;
+    entry.reach_changed = now;
     // A new process counts from 0, and gets what the last had left.
     if (entry.allowance)
       entry.allowance->newcomers -= std::min(entry.newcomers, entry.allowance->newcomers);
@@ -221,7 +222,8 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   entry.booked = load.booked_share();
   entry.tightest = load.tightest;
   entry.resources = load.resources;
-  entry.shards_reached = load.shards_reached;
+  if (std::exchange(entry.shards_reached, load.shards_reached) != load.shards_reached)
+    entry.reach_changed = now;
   // Those whom it took before this director heard it are in no estimate.
   if (entry.use.machine != 0 && load.newcomers > entry.newcomers)
     entry.uncounted_newcomers += load.newcomers - entry.newcomers;
@@ -290,6 +292,27 @@ void Roster::review_fitness(Time now) {
   }
 }
 
+// If every edge is told to stop, each would end by closing on its viewers. So the map shows one as
+// staying until another is back, or it is full. That is the one whose turn comes last if they must
+// take turns after all (Member::drain_share).
+void Roster::choose_last_to_leave(Time now) {
+  std::vector<Entry*> leaving;
+  bool any_stays = false;
+  for (auto& [name, entry] : entries_) {
+    if (entry.info.role != NodeRole::kEdge || !entry.alive || entry.drain_ordered ||
+        entry.taken_out)
+      continue;
+    if (entry.leaving && entry.link != 0) leaving.push_back(&entry);
+    any_stays = any_stays || (!entry.leaving && !entry.stranded);
+  }
+  const bool needed = !any_stays && !leaving.empty() && !leaving.back()->info.full &&
+                      (leaving.size() > 1 || leaving.back()->stays_last);
+  for (auto& [name, entry] : entries_) {
+    const bool last = needed && &entry == leaving.back();
+    if (std::exchange(entry.stays_last, last) != last) update_draining(now, entry);
+  }
+}
+
 void Roster::record_rooms(Time now) {
   const bool due = now >= next_record_of_rooms_;
   if (due) next_record_of_rooms_ = now + kRecordRoomsEvery;
@@ -330,6 +353,7 @@ void Roster::review_levels(Time now, double reserve_nodes) {
 }
 
 void Roster::review_room(Time now, double reserve_nodes) {
+  choose_last_to_leave(now);
   review_fitness(now);
   review_levels(now, reserve_nodes);
   for (auto& [name, entry] : entries_) {
@@ -424,6 +448,13 @@ std::optional<std::string> Roster::order_drain(Time now, const NodeName& name, b
       entry.alive ? std::min(entry.impairment, Impairment::kUnfit) : Impairment::kUnfit;
   if (drain && best_of(now, role, &entry) > worst)
     return "no other node of its role could take its load";
+  const auto could_save_as_well = [&](const auto& named) {
+    const Entry& peer = named.second;
+    return &peer != &entry && peer.info.role == role && is_heard(now, peer) &&
+           !peer.info.draining && (entry.shards_reached & ~peer.shards_reached) == 0;
+  };
+  if (drain && is_heard(now, entry) && std::ranges::none_of(entries_, could_save_as_well))
+    return "no other edge reaches all of the position store that it does";
   spdlog::info("an operator {} {}", drain ? "drains" : "undrains", name);
   entry.drain_ordered = drain;
   entry.ordered_this_term = true;

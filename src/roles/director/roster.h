@@ -46,9 +46,11 @@ class Roster {
     bool lost_with_most = false;  // It was given up while this director heard no edge at all.
     Time others_due{};            // See awaits_others.
     std::uint64_t shards_reached = 0;
+    Time reach_changed{};  // Or the node started.
     bool leaving = false;
-    bool stranded = false;  // See Strandings.
-    bool severed = false;   // See EdgeDirectory.
+    bool stays_last = false;  // It is leaving, but first takes the viewers of others that are.
+    bool stranded = false;    // See Strandings.
+    bool severed = false;     // See EdgeDirectory.
     Ailment ailment;
     bool taken_out = false;  // It drains because it is sick.
     // `info.capacity` as the node states it. On probation, the map shows a part of it.
@@ -159,6 +161,7 @@ class Roster {
   bool misses_most_zones(Time now) const;
   void forget_the_long_dead(Time now);
   void review_fitness(Time now);
+  void choose_last_to_leave(Time now);
   void record_rooms(Time now);
   void review_levels(Time now, double reserve_nodes);
   // That of the best node of the role which is heard and does not drain, or `kUnready`.

@@ -7,9 +7,6 @@
 namespace convoy {
 namespace {
 
-// Edges report a change at once, but each probes the store at its own time. So when a shard goes or
-// comes back for all of them, they disagree for up to half of this.
-constexpr Duration kLongestDisagreement = 1s;
 // Of the other edges' capacity. It leaves them short of counting as full.
 constexpr double kUsableShare = 0.9;
 

@@ -8,6 +8,10 @@
 
 namespace convoy {
 
+// Edges report a change at once, but each probes the store at its own time. So when a shard goes or
+// comes back for all of them, they disagree for up to half of this.
+inline constexpr Duration kLongestDisagreement = 1s;
+
 // An edge is stranded if it reaches no quorum of a shard that another edge does reach. It is then
 // drained, so that its viewers go where they can be saved. Playing comes first: an edge keeps its
 // viewers while the others have no room for them.

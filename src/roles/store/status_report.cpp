@@ -55,7 +55,8 @@ std::string advise(const Shard& shard, const Roll& roll, bool whole, bool awaits
 
 }  // namespace
 
-Json describe_status(const Layout& layout, const Caller::Replies& replies) {
+Json describe_status(const Layout& layout, const Caller::Replies& replies,
+                     const std::map<Address, std::string>& remarks) {
   Json report{{"layout", layout.number}, {"moving", layout.moving}, {"available", layout.known()},
               {"shards", Json::array()}, {"health", Json::array()}, {"others", Json::object()}};
   const bool awaits_format = std::ranges::any_of(replies, [](const auto& reply) {
@@ -64,11 +65,17 @@ Json describe_status(const Layout& layout, const Caller::Replies& replies) {
   report["awaits_format"] = awaits_format;
   for (const Shard& shard : layout.shards) {
     Json& states = report["shards"].emplace_back();
-    for (const Member& member : shard) {
-      states[member.address] = describe_node(layout, replies, member.address) +
-                               (member.role == Role::kLearner ? ", with no vote yet" : "");
+    Roll roll(layout, shard, replies);
+    for (std::size_t index = 0; index < shard.size(); ++index) {
+      const Member& member = shard[index];
+      std::string state = describe_node(layout, replies, member.address);
+      if (const auto remark = remarks.find(member.address); remark != remarks.end()) {
+        state = replies.contains(member.address) ? fmt::format("{}, {}", state, remark->second)
+                                                 : remark->second;
+        roll.sound[index] = false;
+      }
+      states[member.address] = state + (member.role == Role::kLearner ? ", with no vote yet" : "");
     }
-    const Roll roll(layout, shard, replies);
     const bool whole = roll.sound.count() == shard.size() && !is_growing(shard);
     if (!is_quorum(shard, roll.serving)) report["available"] = false;
     report["health"].push_back({{"whole", whole},

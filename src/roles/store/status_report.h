@@ -12,7 +12,9 @@ inline constexpr std::string_view kAdviceWithNoStore =
     "`convoy positions found`";
 
 // What `convoy positions status --json` prints.
-nlohmann::ordered_json describe_status(const Layout& layout, const Caller::Replies& replies);
+// `remarks` say what else is known to be wrong with a replica, which then counts as failed.
+nlohmann::ordered_json describe_status(const Layout& layout, const Caller::Replies& replies,
+                                       const std::map<Address, std::string>& remarks = {});
 
 // The same, for people.
 std::string format_status(const nlohmann::ordered_json& status);

@@ -179,9 +179,43 @@ TEST_F(ClusterHealth, AReplicaThatCatchesUpIsNoPartOfAQuorum) {
 
 TEST_F(ClusterHealth, TwoReplicasOfFiveAreNoQuorum) {
   for (const char* name : {"r3", "r4", "r5"}) plane.node(name).condition.voters = 5;
-  EXPECT_THAT(after(2s, "troubles"), IsEmpty());
+  EXPECT_THAT(after(2s, "troubles"),
+              ElementsAre(HasSubstr("Shard 2 is not whole, with 3 of its 5 replicas serving")));
+  EXPECT_EQ(plane.get("status").at("saving"), true);
   plane.kill("r4");
   EXPECT_THAT(after(3s, "troubles").at(0), HasSubstr("Shard 2 has no quorum, with 2"));
+}
+
+TEST_F(ClusterHealth, AReplicaThatWasToldToStopIsMissed) {
+  for (const char* name : {"r3", "r4", "r5"}) plane.node(name).condition.voters = 3;
+  EXPECT_THAT(after(2s, "troubles"), IsEmpty());
+  plane.member("r3").drain_self();
+  plane.world.run_for(2s);
+  plane.kill("r3");
+  EXPECT_THAT(after(3s, "troubles"), ElementsAre(HasSubstr("with 2 of its 3 replicas")));
+}
+
+TEST_F(ClusterHealth, AReplicaThatAnUpgradeLeftOutIsNoPartOfAQuorum) {
+  plane.node("r0").condition.store_version = 3;
+  plane.node("r0").condition.obstacle = "awaiting raise-format";
+  EXPECT_THAT(after(2s, "troubles"), ElementsAre("Not ready (awaiting raise-format): r0."));
+  plane.node("r0").condition.obstacle = "";
+  for (const char* name : {"r1", "r2", "r3", "r4"}) plane.node(name).condition.store_version = 3;
+  EXPECT_THAT(after(2s, "troubles"),
+              ElementsAre("Not ready (runs an earlier release, which the store refuses): r5."));
+  plane.kill("r4");
+  EXPECT_THAT(after(1s, "troubles").at(0), HasSubstr("Shard 2 has no quorum, with 1"));
+}
+
+TEST_F(ClusterHealth, AnEdgeThatCannotSaveIsTroubleThoughNoOtherHasRoomForItsViewers) {
+  plane.node("e0").used = plane.node("e1").used = 1'000'000;
+  plane.node("e0").shards_reached = 0b11;
+  plane.node("e1").shards_reached = 0b01;
+  EXPECT_THAT(after(4s, "troubles"),
+              ElementsAre(::testing::MatchesRegex("Cut off from the position store.*: e1.")));
+  EXPECT_EQ(plane.admin("PUT", "drains/e0").status, 409) << "it alone can save";
+  plane.node("e1").shards_reached = 0b11;
+  EXPECT_THAT(after(2s, "troubles"), IsEmpty());
 }
 
 TEST_F(ClusterHealth, AGrowingShardNeedsTwoOfItsOldReplicas) {

@@ -207,6 +207,8 @@ TEST_F(Sickness, AReplicaThatStuttersIsNamed) {
     plane.world.run_for(2553ms);
   }
   EXPECT_THAT(troubles(), ElementsAre("Sick (stalls), and still in use: r1."));
+  EXPECT_EQ(plane.admin("DELETE", "drains/r1").status, 200);
+  EXPECT_THAT(troubles(), IsEmpty());
 }
 
 // The first stall begins this many milliseconds on, so at any point between two beats.

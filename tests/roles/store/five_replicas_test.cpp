@@ -41,14 +41,14 @@ class Shard : public StoreCluster {
     const Operator<change_layout> job(world.host("operator"), seeds(), kGrowth, 1);
     EXPECT_TRUE(run_until([&] { return node("a0").stats().layout_number == layout; }));
   }
-  nlohmann::ordered_json status() {
+  nlohmann::ordered_json status(const std::map<Address, std::string>& remarks = {}) {
     Host& host = world.host("operator");
     Session session(host, seeds(), host.now());
     host.add_actor(session);
     auto survey = session.survey();
     EXPECT_TRUE(run_until([&] { return survey.await_ready(); }));
     host.kill();
-    return store::describe_status(session.layout(), survey.await_resume());
+    return store::describe_status(session.layout(), survey.await_resume(), remarks);
   }
   std::string advice() { return status()["health"][0]["advice"]; }
 
@@ -67,6 +67,17 @@ class Shard : public StoreCluster {
     return write_many(kKeys, sequence) == kKeys && read_many(kKeys, sequence) == kKeys;
   }
 };
+
+TEST(FiveReplicas, AShardWithASickReplicaIsNotWhole) {
+  Shard shard(5);
+  ASSERT_TRUE(shard.run_until([&] { return shard.node("e0").stats().files_checked; }));
+  shard.world.run_for(5s);
+  ASSERT_EQ(shard.status()["health"][0]["whole"], true);
+  const auto status = shard.status({{"b0", "sick (stalls)"}});
+  EXPECT_EQ(status["shards"][0]["b0"], "serving, sick (stalls)");
+  EXPECT_EQ(status["health"][0]["whole"], false);
+  EXPECT_EQ(status["health"][0]["outlasts"], 1);
+}
 
 TEST(FiveReplicas, SaveOnWithAnyTwoDeadAndNotWithThree) {
   for (std::size_t first = 0; first < kFive.size(); ++first) {
