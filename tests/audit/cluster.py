@@ -182,6 +182,19 @@ class Cluster:
                     raise TimeoutError(f"{node} is not ready: see {self.folder / node}.log")
                 time.sleep(0.05)
 
+    def restart(self, *nodes: str) -> None:
+        """As systemd does: each starts when it has ended. Returns once all answer."""
+        stopping = set(nodes)
+        for node in nodes:
+            self.processes[node].terminate()
+        while stopping or not all(map(self.stats, nodes)):
+            for node in [node for node in nodes if self.processes[node].poll() is not None]:
+                if node not in stopping:
+                    raise Broken(f"{node} does not start: see {self.folder / node}.log")
+                stopping.remove(node)
+                self.start(node)
+            time.sleep(0.05)
+
     def kill(self, *nodes: str) -> None:
         self.down.update(nodes)
         for node in nodes:

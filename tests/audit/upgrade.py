@@ -10,7 +10,6 @@ import json
 import shutil
 import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +21,7 @@ import copies
 from bare import LECTURE, Viewer, require, require_saved
 from cluster import Cluster, Shape, address_of
 from record import FRAME_RATE
+from upgrade_steps import Upgrade, rehearse
 
 Positions = dict[tuple[str, int], int]
 VIEWERS = 300
@@ -29,7 +29,7 @@ SECONDS = 75
 ERASED, RETURNED = "erased", "returned"
 FIRST_ISSUER, OTHER_ISSUER = "https://first.example.edu", "https://other.example.edu"
 UNDER_OTHER_ISSUER = {("student-1", 7): 42}
-OLD_RELEASE = "Convoy 0.5.0 or 0.6.0"
+OLD_RELEASE = "runs Convoy 0."
 SEVERAL = "four", "crowded", "went-on", "finished"  # These use several browsers.
 LAST_FRAME = 3600 * FRAME_RATE - 1
 CAPTIONS = "WEBVTT\n\n00:00:01.000 --> 00:00:02.000\nBuenos días\n"
@@ -83,9 +83,7 @@ def operate(cluster: Cluster, *words: str | Path) -> None:
 
 
 def restart(cluster: Cluster, node: str) -> None:
-    cluster.processes[node].terminate()
-    cluster.reap(node)
-    cluster.start(node)
+    cluster.restart(node)
     cluster.await_ready(node)
 
 
@@ -236,67 +234,57 @@ def is_refused(cluster: Cluster, program: Path, *words: str) -> str:
     return done.stdout + done.stderr if done.returncode else ""
 
 
-def swap_program(cluster: Cluster, node: str, program: Path) -> None:
-    cluster.processes[node].terminate()
-    cluster.reap(node)
-    cluster.program = program
-    cluster.start(node)
-    while not cluster.stats(node):
-        require(cluster.processes[node].poll() is None, f"{node} does not start")
-        time.sleep(0.05)
+class InterruptedUpgrade(Upgrade):
+    def restart_replicas(self) -> None:
+        """The first one goes back once."""
+        cluster, first = self.cluster, self.cluster.roles["store"][0]
+        cluster.restart(first)
+        require(OLD_RELEASE in is_refused(cluster, cluster.program, "raise-format"), "it was raised too early")
+        cluster.program = self.options.old
+        restart(cluster, first)
+        self.install()
+        super().restart_replicas()
 
-
-def upgrade_stores(cluster: Cluster, new: Path) -> None:
-    """One at a time, with one step back. They are killed at one moment after another of the raise."""
-    stores, old = cluster.roles["store"], cluster.program
-    swap_program(cluster, stores[0], new)
-    require(OLD_RELEASE in is_refused(cluster, new, "raise-format"), "it was raised too early")
-    swap_program(cluster, stores[0], old)
-    cluster.await_ready(stores[0])
-    for node in stores:
-        swap_program(cluster, node, new)
-    raising: list[str | Path] = [new, "positions", "--config", cluster.config, "raise-format"]
-    for moment in range(1, 12):
-        with subprocess.Popen(raising, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as run:
-            time.sleep(moment / 100)
-            cluster.kill(*stores)
-            run.kill()
-        cluster.reap(*stores)
-        cluster.start(*stores)
-        while not all(map(cluster.stats, stores)):
-            time.sleep(0.01)
-    operate(cluster, "raise-format")
-    cluster.await_ready(*stores)
+    def raise_format(self) -> None:
+        """The replicas are killed at one moment of it after another."""
+        cluster, stores = self.cluster, self.cluster.roles["store"]
+        raising: list[str | Path] = [cluster.program, "positions", "--config", cluster.config, "raise-format"]
+        for moment in range(1, 12):
+            with subprocess.Popen(raising, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as run:
+                time.sleep(moment / 100)
+                cluster.kill(*stores)
+                run.kill()
+            cluster.reap(*stores)
+            cluster.start(*stores)
+            while not all(map(cluster.stats, stores)):
+                time.sleep(0.01)
+        super().raise_format()
 
 
 def require_refusal(cluster: Cluster, old: Path) -> None:
     require(bool(is_refused(cluster, old, "status")), "an old command was served")
     log = cluster.folder / "store-1.log"
-    require(f"refused, as it runs {OLD_RELEASE}" in log.read_text(), "no log names the old release")
+    require(f"refused, as it {OLD_RELEASE}" in log.read_text(), "no log names the old release")
     new = cluster.program
     cluster.kill("store-1")
     cluster.reap("store-1")
     cluster.program = old
     cluster.start("store-1")
     require(cluster.processes["store-1"].wait(30) != 0, "the old program opened a raised disk")
-    require('has the format "convoy-positions-4"' in log.read_text(), "it does not say why")
+    require('has the format "convoy-positions-' in log.read_text(), "it does not say why")
     cluster.program = new
     cluster.start("store-1")
     cluster.await_ready("store-1")
 
 
-def upgrade(cluster: Cluster, new: Path, players: Path) -> Positions:
-    stop, load, began = Event(), watch(cluster, players), time.monotonic()
+def upgrade(cluster: Cluster, options: argparse.Namespace) -> Positions:
+    stop, load = Event(), watch(cluster, options.old)
     with ThreadPoolExecutor(8) as threads:
         names = [f"saver-{n}" for n in range(8)]
         savers = {name: threads.submit(keep_saving, cluster, name, stop) for name in names}
         try:
             time.sleep(10)
-            upgrade_stores(cluster, new)
-            for role in ("edge", "director", "stream"):
-                for node in cluster.roles[role]:
-                    restart(cluster, node)
-                    print(f"{time.monotonic() - began:5.1f} s: {node} is upgraded")
+            InterruptedUpgrade(cluster, options).follow()
             require(load.poll() is None, "the viewers finished before the upgrade")
             report = json.loads(load.communicate()[0])
         finally:
@@ -311,10 +299,8 @@ def upgrade(cluster: Cluster, new: Path, players: Path) -> Positions:
 
 
 def run(options: argparse.Namespace, folder: Path) -> None:
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    subprocess.run(["hostname", "localhost"], check=True)
     shape = Shape(stream_servers=3, slots=VIEWERS, edge_capacity=2 * VIEWERS, edges=3, spare_stores=3)
-    cluster = Cluster(options.old.resolve(), folder, shape)
+    cluster = Cluster(options.old, folder, shape)
     issuers = not options.no_issuer
     if issuers:
         name_issuer(cluster, FIRST_ISSUER)
@@ -324,7 +310,7 @@ def run(options: argparse.Namespace, folder: Path) -> None:
     entry = catalogue_entry(cluster)
     before = fill(cluster, options.sample, issuers)
     places = places_of(cluster, before)
-    positions = before | upgrade(cluster, options.new.resolve(), options.old)
+    positions = before | upgrade(cluster, options)
     require(places_of(cluster, before) == places, "places have changed, or their order")
     require_all(cluster, positions)
     require_frames(cluster, lecture)
@@ -346,23 +332,9 @@ def run(options: argparse.Namespace, folder: Path) -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old", type=Path, help="the convoy program of the last release")
-    parser.add_argument("new", type=Path)
     parser.add_argument("--sample", type=Path, help="copy what the old one stored to this folder")
     parser.add_argument("--no-issuer", action="store_true", help="as with the default config")
-    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
-    options = parser.parse_args()
-    if options.inside:
-        run(options, options.inside)
-        return 0
-    folder = tempfile.mkdtemp(prefix="convoy-upgrade-")
-    command = ["unshare", "--net", "--uts", "--pid", "--mount-proc", "--kill-child"]
-    code = subprocess.call([*command, sys.executable, "-uB", *sys.argv, f"--inside={folder}"])
-    if code:
-        print(f"the logs are in {folder}")
-    else:
-        shutil.rmtree(folder)
-    return code
+    return rehearse(parser, run)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Takes a running cluster of 0.6.0 through the changelog's upgrade, and cuts the replicas' power on the way.
+"""Takes a running cluster of 0.6.0 or later through the changelog's upgrade, and cuts the replicas' power on the way.
 
 tests/audit/upgrade.py tries every kind of stored record. This tries the operator's steps, with a
 studio, five replicas, the package's etcd and perhaps a bucket. Run it by hand, as root.
@@ -15,7 +15,6 @@ import os
 import random
 import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +29,7 @@ import power  # noqa: E402
 from bare import LECTURE, Viewer  # noqa: E402
 from cluster import PORTS, Broken, Cluster, Shape, port_of  # noqa: E402
 from store import KEY, SECRET, Store, wait_until  # noqa: E402
+from upgrade_steps import Upgrade, rehearse  # noqa: E402
 
 PORTS["studio"] = 7800
 COURSE, STUDIO = "17", "studio-1"
@@ -52,7 +52,6 @@ class Site(Cluster):
     def __init__(self, options, folder):
         shape = Shape(stream_servers=3, slots=VIEWERS, edge_capacity=4 * VIEWERS, edges=3, directors=2, replicas=5)
         super().__init__(options.old, folder, shape)
-        del os.environ["CONVOY_ETCD_ALLOW_OPEN"]
         self.roles["studio"] = [STUDIO]
         self.nodes.append(STUDIO)
         self.stores = self.roles["store"]
@@ -74,16 +73,6 @@ class Site(Cluster):
         done = self.command(*words, **how)
         say(f"convoy {' '.join(map(str, words))}: {done.returncode} {(done.stdout + done.stderr).strip()[:400]!r}")
         expect(f"the exit code of {words}", done.returncode, 0)
-
-    def restart(self, *nodes, wait=True):
-        for node in nodes:
-            self.processes[node].terminate()
-        for node in nodes:
-            self.reap(node)
-            self.start(node)
-        if wait:
-            self.await_ready(*nodes)
-        say(f"restarted {' '.join(nodes)}")
 
     def log_sizes(self):
         return [path.stat().st_size for node in self.stores for path in sorted((self.folder / node).rglob("*.log"))]
@@ -160,13 +149,13 @@ class Site(Cluster):
         answer = self.ask("edge-1", self.token(student), "GET", f"/v1/lectures/{lecture}/start")
         return [place["frame"] for place in json.loads(answer.body)["places"]]
 
-    def visit(self, student, browser, frame, edge="edge-1"):
+    def visit(self, student, browser, frame, edge="edge-1", **more):
         """Whether a new viewing's one save was acknowledged."""
         with suppress(OSError, Broken), closing(Viewer(self, student, edge)) as viewer:
             viewer.ask(frame=0, feed=False)
             answer = viewer.expect("admitted", "refused")
             while answer["type"] in ("admitted", "ticket"):
-                viewer.send("save", sequence=1, position=frame, epoch=answer.get("epoch", 0), client=browser, claim=True, awaited=True)
+                viewer.send("save", sequence=1, position=frame, epoch=answer.get("epoch", 0), client=browser, claim=True, awaited=True, **more)
                 answer = viewer.expect("saved", "unsaved", "ticket")
             return answer["type"] == "saved"
         return False
@@ -231,46 +220,45 @@ def keep_visiting(site, students, stop, acknowledged):
         acknowledged[student] = site.visit(student, 3, 3000, edge) and time.monotonic()
 
 
-def upgrade(site, options, erased):
-    draw = random.Random(options.seed)
-    site.step("positions", "backup", site.folder / "old.backup")
-    site.program = options.new
-    if options.weed:
-        site.config.write_text(site.config.read_text().replace("stream.slots", "etcd.allow_open = true\nstream.slots"))
-    else:
-        site.move_to_own_etcd()
-    for node in site.nodes[1:]:
-        expect(f"the check of {node}", site.command(node.split("-")[0], "--name", node, "--check").returncode, 0)
-    early = site.command("positions", "backup", site.folder / "early.backup")
-    expect("the new program's word on the old replicas", "Use that release's program" in early.stderr, True)
-    for node in site.stores:
-        site.restart(node, wait=False)
-    # First at the earliest write, and then with two replicas left behind.
-    for frozen in ([], draw.sample(site.stores, 2)):
-        site.freeze(*frozen)
-        line, written = [site.program, "positions", "--config", site.config, "raise-format", "--ignore-silent"], site.log_sizes()
-        with subprocess.Popen(line, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as raising:
-            while raising.poll() is None and (frozen or site.log_sizes() == written):
-                time.sleep(0.0001)
-            site.kill(*site.stores)
-            raising.kill()
-        complaints = site.complaints()
-        site.lose_power(site.stores)
-        time.sleep(0.5)
-        say(f"power lost in the raise: {site.complaints() - complaints} of 5 disks came back unraised")
-    site.step("positions", "raise-format")
-    for edges in [site.roles["edge"]] if options.together else [[edge] for edge in site.roles["edge"]]:
-        site.restart(*edges)
-    for cut in range(options.cuts):
-        time.sleep(1 + draw.random())
-        site.lose_power(nodes := draw.sample(site.stores, 2 if cut % 2 else 5))
-        site.await_ready(*nodes)
-        say(f"power lost on {len(nodes)} as records are converted")
-    for node in site.roles["director"] + site.roles["stream"]:
-        site.restart(node)
-    site.step("positions", "erase", erased)
-    site.restart(STUDIO)
-    site.step("positions", "backup", site.folder / "new.backup")
+class UpgradeWithPowerCuts(Upgrade):
+    def install(self):
+        super().install()
+        site = self.cluster
+        del os.environ["CONVOY_ETCD_ALLOW_OPEN"]
+        if self.options.weed:
+            site.config.write_text(site.config.read_text().replace("stream.slots", "etcd.allow_open = true\nstream.slots"))
+        else:
+            site.move_to_own_etcd()
+        early = site.command("positions", "backup", site.folder / "early.backup")
+        expect("the new program's word on the old replicas", "Use that release's program" in early.stderr, True)
+
+    def raise_format(self):
+        site, self.draw = self.cluster, random.Random(self.options.seed)
+        # First at the earliest write, and then with two replicas left behind.
+        for frozen in ([], self.draw.sample(site.stores, 2)):
+            site.freeze(*frozen)
+            line, written = [site.program, "positions", "--config", site.config, "raise-format", "--ignore-silent"], site.log_sizes()
+            with subprocess.Popen(line, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as raising:
+                while raising.poll() is None and (frozen or site.log_sizes() == written):
+                    time.sleep(0.0001)
+                site.kill(*site.stores)
+                raising.kill()
+            complaints = site.complaints()
+            site.lose_power(site.stores)
+            time.sleep(0.5)
+            say(f"power lost in the raise: {site.complaints() - complaints} of 5 disks came back unraised")
+        super().raise_format()
+
+    def restart_role(self, role):
+        site = self.cluster
+        if role == "studio":
+            site.step("positions", "erase", "erased-meanwhile")
+        super().restart_role(role)
+        for cut in range(self.options.cuts if role == "edge" else 0):
+            time.sleep(1 + self.draw.random())
+            site.lose_power(nodes := self.draw.sample(site.stores, 2 if cut % 2 else 5))
+            site.await_ready(*nodes)
+            say(f"power lost on {len(nodes)} as records are converted")
 
 
 def judge_playback(site):
@@ -300,8 +288,6 @@ def judge_playback(site):
 
 
 def run(options, folder):
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    subprocess.run(["hostname", "localhost"], check=True)
     site = Site(options, folder)
     site.start(*site.nodes)
     site.await_ready(*site.nodes)
@@ -311,7 +297,7 @@ def run(options, folder):
         for browser in (1, 2):
             everybody = [*students, "erased-before", "erased-meanwhile"]
             assert all(threads.map(lambda student: site.visit(student, browser, 1000 * browser), everybody))
-    assert site.visit("finished", 1, LAST_FRAME - 1000)
+    assert site.visit("finished", 1, LAST_FRAME - 1000, played=LAST_FRAME - 1000, runs=[0, LAST_FRAME - 1000])
     site.step("positions", "backup", folder / "earlier.backup")
     site.step("positions", "erase", "erased-before")
     wait_until("the figures", lambda: len(set(site.figures(lectures["counted"]).split()[1].split(",")[2:]) - {""}) > 0, 200)
@@ -327,7 +313,7 @@ def run(options, folder):
         visitors = [threads.submit(keep_visiting, site, students[n::4], stop, acknowledged) for n in range(4)]
         try:
             time.sleep(8)
-            upgrade(site, options, "erased-meanwhile")
+            UpgradeWithPowerCuts(site, options).follow()
             expect("the viewers outlasted the upgrade", load.poll(), None)
         finally:
             stop.set()
@@ -355,6 +341,8 @@ def run(options, folder):
         if stage == "the upgrade":
             site.step("positions", "restore", folder / "earlier.backup")
     for name, found in what_is_shown(site, lectures).items():
+        if isinstance(found, dict):  # A release may add fields.
+            found = {field: value for field, value in found.items() if field in before[name]}
         expect(f"{name}, as students and teachers see it", found, before[name])
     site.send(half_sent, halved, int(site.teach("HEAD", half_sent).getheader("Upload-Offset")))
     added = site.lecture_of(half_sent)
@@ -369,26 +357,16 @@ def run(options, folder):
     say(f"the summaries have {noted:.0f} s of the {sum(shown[student] for student in counted) / 25:.0f} s that were shown")
     site.step("status")
     expect("nodes that ended", site.crashed(), [])
+    if problems:
+        sys.exit(f"{len(problems)} problems")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old", type=lambda path: Path(path).resolve(), help="the program of 0.6.0")
-    parser.add_argument("new", type=lambda path: Path(path).resolve())
     parser.add_argument("--weed", help="keep the lectures in a bucket of this SeaweedFS, and stay with the open etcd")
     parser.add_argument("--cuts", type=int, default=3, help="of the power, as records are converted")
-    parser.add_argument("--together", action="store_true", help="restart all edges in the same moment")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
-    options = parser.parse_args()
-    if options.inside:
-        run(options, options.inside)
-        say(f"{len(problems)} problems")
-        return bool(problems)
-    folder = tempfile.mkdtemp(prefix="convoy-rehearsal-")
-    print(f"the logs are in {folder}", flush=True)
-    alone = ["unshare", "--net", "--uts", "--pid", "--mount-proc", "--kill-child"]
-    return subprocess.call([*alone, sys.executable, "-uB", *sys.argv, f"--inside={folder}"])
+    return rehearse(parser, run)
 
 
 if __name__ == "__main__":
