@@ -12,6 +12,7 @@ Known from the manual. The default was Debian's etcd on the loopback interface, 
 | Deletes, overwrites or puts back | An election is held up, or an order or a note is lost. Playback goes on |
 
 **Fix.** The package has a unit for an etcd of Convoy's own, which asks clients and peers for a certificate. Directors and commands refuse to go without one, unless `etcd.allow_open` is set.
-They do not test whether an operator's own etcd asks for it.
+At first they did not test whether an operator's own etcd asks for it, as a reader (a model) noted. Each now tries one read without a certificate, and refuses a member that answers.
+A member that is down at that moment is not judged. The etcd of `convoy up` is still open to its machine's users.
 
 **Test.** `ConfigTest.ADirectorUsesNoOpenEtcdUnlessASettingAllowsIt`, and `tests/shipping/etcd_test.sh`. `KnownBugOfEtcd.WhoeverReachesAnOpenEtcdCanVoidAValue` shows what the setting costs.

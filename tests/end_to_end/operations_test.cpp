@@ -170,6 +170,23 @@ TEST_F(Operations, ACheckRefusesBadKeysCertificatesAndPoliciesAsAStartDoes) {
        "no.crt"},
       {"edge", "keys.folder = 'absent'", "cluster.secret"},
       {"edge", "keys.folder = 'tokenless'", "token.keys"},
+      {"edge",
+       "keys.folder = 'keys'\nmulticast = {networks = ['127.0.0.0/8'], groups = '10.0.0.0/16'}",
+       "multicast.groups"},
+      {"edge",
+       "keys.folder = 'keys'\nplatform = {issuer = 'https://a', keys_url = 'https://127.0.0.1:1', "
+       "authority = 'no.crt'}",
+       "no.crt"},
+      {"director", "keys.folder = 'keys'\netcd.allow_open = true", "cluster.etcd"},
+      {"director",
+       "keys.folder = 'keys'\ncluster.etcd = ['127.0.0.1:1']\n"
+       "etcd = {authority = 'keys/tls.crt', certificate = 'no.pem', private_key = 'no.pem'}",
+       "no.pem"},
+      {"store", "keys.folder = 'keys'", "give --data"},
+      {"stream",
+       "keys.folder = 'keys'\nlibrary.bucket = 'http://127.0.0.1:1/b'\nlibrary.bucket_key = "
+       "'no.key'",
+       "no.key"},
       {"stream", "", "keys.folder"},
       {"stream", "keys.folder = 'absent'", "cluster.secret"},
       {"stream", "keys.folder = 'tokenless'", "token.keys"}};
@@ -178,12 +195,12 @@ TEST_F(Operations, ACheckRefusesBadKeysCertificatesAndPoliciesAsAStartDoes) {
     std::vector<std::string> arguments{role,
                                        "--name",
                                        "new",
-                                       "--data",
-                                       folder_.path() / "new",
                                        "--listen",
                                        address(),
                                        "--config",
                                        write("c.toml", common + settings)};
+    if (role == "edge" || role == "stream")
+      arguments.insert(arguments.end(), {"--data", folder_.path() / "new"});
     const Outcome started = convoy(arguments);
     arguments.emplace_back("--check");
     const Outcome checked = convoy(arguments);
@@ -192,6 +209,19 @@ TEST_F(Operations, ACheckRefusesBadKeysCertificatesAndPoliciesAsAStartDoes) {
     EXPECT_EQ(checked.exit_code, 2);
     EXPECT_THAT(checked.errors, testing::HasSubstr(message));
   }
+}
+
+TEST_F(Operations, ACheckByRootReadsTheKeysAsTheOwnerOfTheirFolder) {
+  constexpr uid_t kNobody = 65534;
+  const std::filesystem::path keys = cluster_.config().keys.folder;
+  start({.edges = 1, .stream_servers = 1});
+  if (::geteuid() != 0 || ::chown(keys.c_str(), kNobody, kNobody) != 0)
+    GTEST_SKIP() << "it needs root";
+  std::filesystem::permissions(folder_.path(), std::filesystem::perms{0755});
+  const Outcome check =
+      convoy({"edge", "--name", "edge-1", "--check", "--config", cluster_.config_file()});
+  EXPECT_EQ(check.exit_code, 2);
+  EXPECT_THAT(check.errors, testing::HasSubstr("cluster.secret"));
 }
 
 TEST_F(Operations, OptionsThatWouldDoNothingAreRefused) {

@@ -91,6 +91,20 @@ TEST_F(StoreCommands, AReplicaIsForgottenOnlyOnceItHasNoSeat) {
 }
 
 // store-2 holds all of store-1's votes at its orderly stop, and may miss a whole run of it.
+TEST_F(StoreCommands, AReplicaIsForgottenOnceANodeOfAnotherNameHasItsAddress) {
+  cluster_.inject("store-1", SIGKILL);
+  cluster_.stop("store-1");
+  const local::Process successor(
+      {CONVOY_PROGRAM, "store", "--config", cluster_.config_file(), "--name", "new", "--listen",
+       cluster_.config().nodes.at("store-1").listen, "--admin-listen",
+       cluster_.config().nodes.at("store-1").admin_listen, "--data", folder_.path() / "new"},
+      folder_.path() / "new.log");
+  wait_until("it is forgotten", [&] {
+    return convoy({"forget", "--config", cluster_.config_file(), "store-1"}).exit_code == 0;
+  });
+  EXPECT_THAT(operate({"status"}), ::testing::Not(::testing::HasSubstr("store-1")));
+}
+
 TEST_F(StoreCommands, AnEmptyDiskIsNotFilledFromOnePeerThatMissedItsLastRun) {
   const auto serves_soon = [&] {
     cluster_.launch({"store-1"});
@@ -485,6 +499,24 @@ TEST_F(StoreCommands, ABackupWithNoIssuerStaysApartFromThePlatformThatANewStoreM
     cluster_.start(edge);
   }
   EXPECT_EQ(resume(no_place), (Positions{{"17", 1111}}));
+}
+
+TEST_F(StoreCommands, ALocalClusterFinishesAFoundingThatWasInterrupted) {
+  cluster_.stop("store-1");
+  for (const char* name : {"store-2", "store-3"}) destroy(name);
+  cluster_.begin_new_store();
+  cluster_.start_all();
+  EXPECT_THAT(operate({"positions", "status"}), ::testing::HasSubstr("every shard has a quorum"));
+}
+
+TEST_F(StoreCommands, TheFormatIsNotRaisedForAShardThatWouldHaveNoQuorum) {
+  cluster_.stop("store-1");
+  operate({"positions", "raise-format", "--ignore-silent"});
+  cluster_.stop("store-2");
+  EXPECT_THAT(
+      convoy({"positions", "--config", cluster_.config_file(), "raise-format", "--ignore-silent"})
+          .errors,
+      ::testing::HasSubstr("cannot be raised, as too few"));
 }
 
 TEST_F(StoreCommands, NoStoreIsFoundedWhileTheClocksDisagreeByDays) {

@@ -188,6 +188,8 @@ class InAFolder(unittest.TestCase):
         noted.write_text(noted.read_text()[:-3])
         told = self.cluster.run("lectures", "restored", check=False)
         self.assertEqual((told.returncode, "is damaged" in told.stderr), (1, True), told.stderr)
+        self.cluster.run("positions", "erase", "ada")  # As after a disk that was full.
+        self.cluster.run("lectures", "restored")
 
     def test_a_restore_tells_of_erasures_that_it_cannot_repeat(self) -> None:
         ledger, noted = (self.folder / "cluster" / name for name in ("erasures.ledger", "erasures.ledger.viewings"))

@@ -21,3 +21,13 @@ until convoy stats director-1 2>/dev/null | jq --exit-status '.load == 1' | grep
   kill -0 $!
   sleep 0.1
 done
+
+# One that has a certificate, and asks for none, is refused.
+etcd --data-dir open-etcd --listen-peer-urls http://127.0.0.1:7480 --cert-file etcd/member.pem --key-file etcd/member.pem \
+  --listen-client-urls https://127.0.0.1:7479 --advertise-client-urls https://127.0.0.1:7479 &>open-etcd.log &
+until "${ask[@]}" https://127.0.0.1:7479/health >/dev/null; do
+  kill -0 $!
+  sleep 0.1
+done
+if CONVOY_CLUSTER_ETCD='["127.0.0.1:7479"]' convoy director --name director-1 --check 2>check.log; then exit 1; fi
+grep -q 'lets in a client that has no certificate' check.log

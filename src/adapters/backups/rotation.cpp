@@ -29,6 +29,10 @@ fs::path dated_backup(const fs::path& folder, std::uint64_t store,
 }
 
 void rotate_backups(const fs::path& newest, std::size_t keep) {
+  // Or two that end together would each delete the other's.
+  const File folder(newest.parent_path(), O_RDONLY);
+  folder.lock(LOCK_EX);
+  if (!fs::exists(newest)) return;  // Another, which has been checked, has taken its place.
   const BackupFileReader checked(newest);
   const auto undated = [](const fs::path& file) {
     std::string name = file.filename();

@@ -14,7 +14,7 @@ std::filesystem::path dated_backup(const std::filesystem::path& folder, std::uin
 
 // Deletes that store's other dated backups in the folder of `newest`, until `keep` are left.
 // Another store's may be all that is left of it, and stay. Throws, deleting nothing, if `newest` is
-// damaged.
+// damaged. Calls for one folder take turns.
 void rotate_backups(const std::filesystem::path& newest, std::size_t keep);
 
 }  // namespace convoy::store

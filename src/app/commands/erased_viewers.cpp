@@ -81,7 +81,12 @@ void note_erased_viewers(const fs::path& ledger, const ErasedViewers& erased) {
   file.lock(LOCK_EX);
   const std::string text = read_file(path);
   if (text.empty()) guard_like(ledger, path);
-  std::string lines = text.empty() || text.ends_with('\n') ? "" : "\n";
+  // A full disk or a crash may have cut the last line. The command that wrote it has failed.
+  const std::size_t last_line = text.rfind('\n') + 1;
+  ErasedViewers unused;
+  const bool lacks_only_newline = take_line(text.substr(last_line), unused);
+  if (!lacks_only_newline) fs::resize_file(path, last_line);
+  std::string lines = lacks_only_newline ? "\n" : "";
   for (const auto& [name, time] : erased.names) lines += fmt::format("{} {:016x}\n", time, name);
   // Last, so that a copy that is cut short vouches for no name that it lacks.
   for (const auto& [hash, time] : erased.erasures)

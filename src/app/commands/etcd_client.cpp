@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "adapters/auth/key_folder.h"
+#include "adapters/net/http.h"
 
 namespace convoy {
 
@@ -15,11 +16,30 @@ net::Tls make_etcd_tls(const Config::Etcd& etcd) {
                                          net::identity_in(etcd.certificate, etcd.private_key));
 }
 
+void require_closed_etcd(const Config& config) {
+  if (config.etcd.allow_open) return;
+  const net::Tls stranger = net::make_client_tls(config.etcd.authority);
+  for (const Address& member : config.cluster.etcd) {
+    const net::HttpResult result = net::fetch_blocking({.method = "POST",
+                                                        .url = "https://" + member + "/v3/kv/range",
+                                                        .body = R"({"key": "AA=="})",
+                                                        .timeout = 1s,
+                                                        .tls = stranger});
+    if (!result.response || result.response->status != 200) continue;
+    throw std::runtime_error(
+        "etcd at " + member +
+        " lets in a client that has no certificate: start it with --client-cert-auth and "
+        "--trusted-ca-file, or else set etcd.allow_open = true");
+  }
+}
+
 EtcdClient::EtcdClient(const Config& config)
     : gateway_(loop_, config.cluster.etcd,
                auth::read_cluster_secret(auth::KeyFolder{config.keys.folder}.cluster_secret()),
                make_etcd_tls(config.etcd)),
-      members_(config.cluster.etcd.size()) {}
+      members_(config.cluster.etcd.size()) {
+  require_closed_etcd(config);
+}
 
 template <typename Value>
 Value EtcdClient::await(const std::function<void(Etcd::Reply<Value>)>& call) {

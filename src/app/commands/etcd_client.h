@@ -8,6 +8,9 @@ namespace convoy {
 // Null if etcd speaks plain HTTP.
 net::Tls make_etcd_tls(const Config::Etcd& etcd);
 
+// Throws if a member answers a client with no certificate, unless the config allows that.
+void require_closed_etcd(const Config& config);
+
 // For commands. Each call waits, and throws std::runtime_error if no member answers in 10 s.
 class EtcdClient {
  public:

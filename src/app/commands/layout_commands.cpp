@@ -6,7 +6,9 @@
 #include <random>
 
 #include "app/cli/config_option.h"
+#include "app/commands/admin_client.h"
 #include "app/commands/link_cut_off.h"
+#include "app/commands/tell_edges.h"
 #include "roles/store/founding.h"
 #include "roles/store/layout_change.h"
 #include "roles/store/spent_links.h"
@@ -15,14 +17,36 @@
 namespace convoy::store {
 namespace {
 
-Session::Command show_status(Session& session, bool json) {
+using Remarks = std::map<Address, std::string>;
+
+// A replica that keeps stalling does not know it.
+Remarks sick_replicas(const Config& config) try {
+  Remarks sick;
+  if (!has_director(config)) throw std::runtime_error("no director is running");
+  const nlohmann::json status = AdminClient(config).call("GET", "/v1/admin/status");
+  for (const nlohmann::json& node : status.at("nodes")) {
+    if (node.at("role") == "store" && node.at("state") == "sick")
+      sick[node.at("address")] = fmt::format("sick ({})", node.value("sickness", ""));
+  }
+  return sick;
+} catch (const std::exception& error) {
+  std::cerr << "It is not known whether a replica is sick: " << error.what() << '\n';
+  return {};
+}
+
+Session::Command show_status(Session& session, bool json, Remarks remarks) {
   const Caller::Replies replies = co_await session.survey();
   if (replies.empty()) {
     throw std::runtime_error(
         "no node of store.shards answers: check that they run, and that "
         "keys.folder has their cluster secret");
   }
-  const auto status = describe_status(session.layout(), replies);
+  for (const Address& address : session.layout().addresses()) {
+    if (const std::uint32_t version = session.caller().seen(address).version;
+        version != kStoreVersion)
+      remarks[address] = "runs " + name_of_version(version);
+  }
+  const auto status = describe_status(session.layout(), replies, remarks);
   std::cout << (json ? status.dump() + '\n' : format_status(status));
   if (!status["available"]) throw std::runtime_error("the store lacks a quorum");
   co_return "";
@@ -46,6 +70,12 @@ Task<> require_right_clocks(Session& session) {
       "no store is founded, as the clocks of most replicas, such as {}, differ from this machine's "
       "by more than a day. Put them right first",
       std::ranges::find_if(replies, is_off)->first));
+}
+
+std::string report_status(const Config& config, bool json) {
+  const Remarks sick = sick_replicas(config);
+  Console console(config);  // Only now, as a director may have taken its time.
+  return console.run(show_status(console.session(), json, sick));
 }
 
 std::string found_new(Console& console, const Config& config) {
@@ -125,7 +155,11 @@ LayoutAction add_layout_commands(CLI::App& app) {
 
   return [=](Console& console, const Config& config) {
     console.session().ignores_zones = options->ignore_zones;
-    return *status    ? console.run(show_status(console.session(), options->json))
+    for (const auto& [name, node] : config.nodes) {
+      if (!node.listen.empty() && !node.zone.empty())
+        console.session().named_zones[with_defaults(node).advertise] = node.zone;
+    }
+    return *status    ? report_status(config, options->json)
            : *found   ? found_new(console, config)
            : *replace ? reshape(console, config, options->replacement)
            : *grow    ? reshape(console, config, options->growth)

@@ -224,7 +224,12 @@ Command::Action define_forget(CLI::App& app) {
   return [make_client = add_client_options(app), name] {
     AdminClient client = make_client();
     const json node = client.call("GET", drain_path(*name));  // Fails for a mistyped name.
+    const auto has_taken_over = [&](const json& other) {
+      return other.at("address") == node.at("address") && other.at("name") != *name &&
+             other.at("state") == "up";
+    };
     if (node.at("role") == "store" &&
+        std::ranges::none_of(client.call("GET", "/v1/admin/status").at("nodes"), has_taken_over) &&
         store::find_layout(make_client.config()).seat_of(node.at("address"))) {
       throw std::runtime_error(
           "that replica still has its seat: first give it to another, with `convoy positions "

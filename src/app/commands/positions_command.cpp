@@ -18,6 +18,7 @@
 #include "roles/store/backup.h"
 #include "roles/store/first_issuer.h"
 #include "roles/store/format_gate.h"
+#include "roles/store/layout_plans.h"
 #include "roles/store/restore.h"
 #include "roles/store/sign_in_records.h"
 #include "roles/store/spent_links.h"
@@ -254,9 +255,26 @@ std::string restore(Console& console, const Config& config, const std::string& p
   return message;
 }
 
+// The raise is final, so it must leave a store that serves.
+Session::Command raise_with_quorum(Session& session, bool ignore_silent) {
+  if (ignore_silent) {
+    co_await session.find_layout();
+    const Caller::Replies replies = co_await session.survey();
+    for (const Shard& shard : session.layout().shards) {
+      if (is_quorum(shard, Roll(session.layout(), shard, replies).present)) continue;
+      throw std::runtime_error(fmt::format(
+          "the format cannot be raised, as too few of {} run this release to make a quorum",
+          fmt::join(addresses_of(shard), ", ")));
+    }
+  }
+  const std::string report = co_await raise_format(session, ignore_silent);
+  co_return report;
+}
+
 std::string finish_upgrade(Console& console, const Config& config, bool ignore_silent) {
   // The edges need not wait for the rest.
-  std::cout << console.run(raise_format(console.session(), ignore_silent)) << '\n' << std::flush;
+  std::cout << console.run(raise_with_quorum(console.session(), ignore_silent)) << '\n'
+            << std::flush;
   try {
     Console next(config);
     return next.run(list_spent_links(next.session()));

@@ -11,11 +11,6 @@
 namespace convoy::node {
 namespace {
 
-std::vector<Address> etcd_endpoints(const Config& config) {
-  if (config.cluster.etcd.empty()) throw std::runtime_error("the config needs cluster.etcd");
-  return config.cluster.etcd;
-}
-
 void measure_zones(Readings& out, const std::vector<ZoneOutlook>& outlooks) {
   if (outlooks.empty()) return;
   Readings::Table shortfalls;
@@ -49,7 +44,7 @@ class DirectorService final : public Service {
  public:
   explicit DirectorService(const Context& context)
       : etcd_(
-            context.loop, etcd_endpoints(context.config),
+            context.loop, context.config.cluster.etcd,
             auth::read_cluster_secret(auth::KeyFolder{context.config.keys.folder}.cluster_secret()),
             make_etcd_tls(context.config.etcd)),
         director_(context.loop, etcd_, context.membership(NodeRole::kDirector),
@@ -116,6 +111,7 @@ class DirectorService final : public Service {
 }  // namespace
 
 std::unique_ptr<Service> make_director_service(const Context& context) {
+  require_closed_etcd(context.config);
   return std::make_unique<DirectorService>(context);
 }
 

@@ -8,6 +8,7 @@
 #include "app/node/doorkeeper.h"
 #include "app/node/home_zones.h"
 #include "app/node/lti_tool.h"
+#include "app/node/multicast_settings.h"
 #include "app/node/node_identity.h"
 #include "app/node/planner_settings.h"
 #include "app/node/proxy_watch.h"
@@ -59,10 +60,7 @@ std::unique_ptr<multicast::UdpSender> make_multicast(const Config::Multicast& co
                                                      const Network& network) {
   if (config.networks.empty()) return nullptr;
   return std::make_unique<multicast::UdpSender>(
-      multicast::SenderSettings{config.networks, config.groups,
-                                static_cast<std::uint16_t>(config.port),
-                                static_cast<int>(config.hops)},
-      [&network](LinkId viewer) { return network.peer_host(viewer); });
+      multicast_settings(config), [&network](LinkId viewer) { return network.peer_host(viewer); });
 }
 
 TokenVerdict judge_for_socket(const auth::TokenKeyFile& tokens, std::string_view token) {

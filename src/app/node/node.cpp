@@ -52,7 +52,6 @@ double seconds_in(const timeval& time) {
 std::uint32_t Context::capacity() const { return configured_capacity(config, addresses); }
 
 std::vector<Address> Context::store_seeds() const {
-  if (config.store.shards.empty()) throw std::runtime_error("the config needs store.shards");
   std::vector<Address> seeds;
   for (const auto& shard : config.store.shards)
     seeds.insert(seeds.end(), shard.begin(), shard.end());

@@ -7,9 +7,7 @@
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
 #include "app/node/node.h"
-#include "app/node/node_identity.h"
-#include "app/node/planner_settings.h"
-#include "app/node/room_readings.h"
+#include "app/node/node_check.h"
 
 namespace convoy::node {
 namespace {
@@ -43,37 +41,11 @@ NodeConfig resolve(const Config& config, const std::string& name, const NodeConf
   return node;
 }
 
-bool lacks_data(const NodeConfig& node) {
-  return node.data.empty() && (node.role == "edge" || node.role == "stream");
-}
-
 NodeConfig with_data(NodeConfig node) {
   if (!lacks_data(node)) return node;
   throw std::runtime_error(
       "the node needs a folder, to remember closed lectures and used links through a restart: give "
       "--data, or `data` in its table");
-}
-
-// It takes no port and writes no file, so it can run beside the node.
-void check(const Config& config, const std::string& name, const NodeConfig& node) {
-  Node::check_keys(config);
-  std::string loaded = "config, cluster secret, token keys";
-  if (node.role == "edge" || node.role == "studio") {
-    if (make_viewer_tls(config, with_defaults(node))) loaded += ", TLS certificate";
-  }
-  if (node.role == "edge") {
-    planner_settings(config);
-    loaded += ", merging settings";
-  }
-  if (node.role == "stream" || node.role == "edge") {
-    const auto [interface, mbit_s] = link_of(config, node);
-    fmt::print("{} sends on {}{}.\n", name, interface.empty() ? "loopback" : interface,
-               mbit_s > 0 ? fmt::format(" at up to {} Mbit/s", mbit_s) : "");
-  }
-  if (lacks_data(node))
-    fmt::print("It has no `data`, so it starts only as a unit, or with --data.\n");
-  fmt::print("Loaded: {}.\n", loaded);
-  fmt::print("Nothing else was checked, such as addresses, the library or other nodes.\n");
 }
 
 // A thread that waits for a lecture's file may never come back, and has nothing to save.
@@ -111,11 +83,13 @@ Command::Action define_role(CLI::App& app, MakeService make_service) {
       "Start nothing. Load the node's config and keys on this machine, and say what was checked");
   return [=] {
     const Config config = read_config();
+    const NodeConfig settings = resolve(config, *name, *flags);
     if (*only_check) {
-      check(config, *name, resolve(config, *name, *flags));
+      check_node(config, *name, settings);
       return 0;
     }
-    Node node(*name, config, with_data(resolve(config, *name, *flags)), make_service);
+    require_settings(config, settings);
+    Node node(*name, config, with_data(settings), make_service);
     if (flags->role != "store" && flags->role != "director") {
       // The folder may be on a mount that hangs.
       std::thread(uploads::shut_lectures_to_others, config.library.folder).detach();

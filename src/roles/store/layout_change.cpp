@@ -35,10 +35,22 @@ Task<bool> propose(Session& session, LayoutVote& vote, Layout wanted) {
   co_return true;
 }
 
-// A store that stands in one zone is meant to.
-void refuse_if_unspread(const Planner& run, const Layout& next) {
-  const std::string flaw = check_spread(run.layout, next, run.replies);
-  if (flaw.empty() || count_zones(next, run.replies) < 2) return;
+// A store that stands in one zone is meant to. A silent replica whose zone nobody names may be in
+// that of a node which joins.
+void refuse_if_unspread(const Planner& run, const Layout& next,
+                        const std::map<Address, std::string>& named_zones) {
+  Caller::Replies known = run.replies;
+  for (const auto& [address, zone] : named_zones) {
+    if (!known.contains(address)) known[address].mutable_status()->set_zone(zone);
+  }
+  std::string flaw;
+  for (const auto& [address, reply] : run.replies) {
+    if (run.layout.seat_of(address) || !flaw.empty()) continue;
+    Caller::Replies at_worst = known;
+    for (const Address& member : next.addresses()) at_worst.try_emplace(member, reply);
+    flaw = check_spread(run.layout, next, at_worst);
+  }
+  if (flaw.empty() || count_zones(next, known) < 2) return;
   throw std::runtime_error(flaw + ": name a node in another zone, or pass --ignore-zones");
 }
 
@@ -69,7 +81,8 @@ Session::Command change_layout(Session& session, LayoutChange change, std::uint3
     if (run.begun) std::erase(others, replacement->leaving);
     if (step.kind == kDone) co_return step.text;
     if (step.kind == kRefuse) throw std::runtime_error(step.text);
-    if (step.kind == kPropose && !session.ignores_zones) refuse_if_unspread(run, step.next);
+    if (step.kind == kPropose && !session.ignores_zones)
+      refuse_if_unspread(run, step.next, session.named_zones);
     const bool first_time = steps_seen.insert(step.text).second;
     if (first_time) session.note_progress(session.now);
     // A vote that fails says why.

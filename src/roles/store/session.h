@@ -64,6 +64,7 @@ class Session final : public PositionStore, public Actor {
 
   Time now;                    // Of the latest poll, or answer to a task.
   bool ignores_zones = false;  // The operator's word that a shard may depend on one zone.
+  std::map<Address, std::string> named_zones;  // By the config, for replicas that are silent.
 
  private:
   std::vector<Address> seeds_;

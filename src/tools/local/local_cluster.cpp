@@ -213,16 +213,19 @@ void LocalCluster::found_store_if_new() {
   }
   await(replicas,
         [this](const std::string& name) { return probe_.obstacle(name) || probe_.is_ready(name); });
-  std::optional<Process> command;
-  const auto run = [&] {
-    command.emplace(
-        std::vector<std::string>{program_, "positions", "found", "--config", config_file()},
-        log_of("founding"));
+  const auto succeeds = [&](const char* word) {
+    std::optional<Process> command;
+    const auto run = [&] {
+      command.emplace(
+          std::vector<std::string>{program_, "positions", word, "--config", config_file()},
+          log_of("founding"));
+    };
+    network_ != nullptr ? network_->visit(zone_of(replicas.front()), run) : run();
+    return command.value().wait() == 0;
   };
-  network_ != nullptr ? network_->visit(zone_of(replicas.front()), run) : run();
-  const int status = command.value().wait();
+  // The mark shows that a store which exists was left half founded, and so has nothing to lose.
+  if (!succeeds("found") && !succeeds("accept-loss")) fail("founding", "failed");
   fs::remove(folder_ / kNewStoreMark);
-  if (status != 0) fail("founding", "failed");
 }
 
 // Does nothing outside `convoy net`.

@@ -309,6 +309,14 @@ TEST_F(Tokens, AKeyThatIsCutShortIsRefusedThoughItsLineEnds) {
   EXPECT_EQ(read_token_keys(folder.token_keys()).at(2).secret, next.secret.substr(0, 45));
 }
 
+TEST_F(Tokens, KnownBugAFileThatIsCutAtTheEndOfALineIsTaken) {
+  const std::string before = read_file(folder.token_keys());
+  folder.add_token_key();
+  const TokenKeys rotated = TokenKeys::load(folder.token_keys());
+  write_private_file(folder.token_keys(), before);
+  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(rotated.load_successor(folder.token_keys())), "doesn't");
+}
+
 // 0.5.0 took it.
 TEST_F(Tokens, KnownBugAnOwnKeyThatLooksCutShortIsRefused) {
   const std::string whole = read_file(folder.token_keys());

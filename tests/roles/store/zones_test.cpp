@@ -50,6 +50,7 @@ class Zoned : public StoreCluster {
   store::Session::Outcome run(const store::LayoutChange& change, bool ignore_zones = false) {
     Operator<store::change_layout> job(world.host("operator"), seeds(), change, 1);
     job.session().ignores_zones = ignore_zones;
+    job.session().named_zones = named_zones;
     run_until([&] { return job.session().outcome().has_value(); }, 120s);
     return job.session().outcome().value();
   }
@@ -67,6 +68,7 @@ class Zoned : public StoreCluster {
     return slowest;
   }
 
+  std::map<Address, std::string> named_zones;
   bool founded = false;
   std::uint64_t sequence = 0;
 };
@@ -92,6 +94,18 @@ TEST(StoreZones, NoCommandMakesAShardDependOnOneZoneWithoutConsent) {
   EXPECT_EQ(cluster.node("a0").stats().layout_number, 1);
   EXPECT_TRUE(cluster.run(Replacement{"c0", "n1"}, /*ignore_zones=*/true).success);
   EXPECT_TRUE(cluster.run(Replacement{"b0", "s1"}).success) << "that makes nothing worse";
+}
+
+TEST(StoreZones, ASilentReplicaCountsInTheZoneThatItIsOrMayBeIn) {
+  Zoned cluster("nnssw");
+  cluster.start_empty({"n1", "w1"}, "nw");
+  cluster.node("a0").stop();
+  const auto refusal = HasSubstr("no quorum without zone");
+  EXPECT_THAT(cluster.run(Replacement{"e0", "n1"}).message, refusal);
+  EXPECT_THAT(cluster.run(Replacement{"c0", "w1"}).message, refusal);
+  cluster.named_zones["a0"] = "n";
+  EXPECT_THAT(cluster.run(Replacement{"e0", "n1"}).message, refusal);
+  EXPECT_TRUE(cluster.run(Replacement{"c0", "w1"}).success);
 }
 
 TEST(StoreZones, ACentralStoreIsMendedInPlaceAndSpreadOutWithNoConsent) {

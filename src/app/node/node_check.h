@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/config/config.h"
+
+namespace convoy::node {
+
+// Throws if the node lacks a setting that its role needs. A start and a check both call it.
+void require_settings(const Config& config, const NodeConfig& node);
+
+// Loads all that a start would, and prints what that was. It takes no port and writes no file, so
+// it can run beside the node. Root first becomes the owner of the keys' folder, for good.
+void check_node(const Config& config, const std::string& name, const NodeConfig& node);
+
+// Whether it can start only as a unit, which is given a folder.
+bool lacks_data(const NodeConfig& node);
+
+}  // namespace convoy::node
