@@ -550,6 +550,21 @@ class AnOldLibrary(unittest.TestCase):
         self.assertTrue(cluster.json("lectures")["lectures"][0]["release"])
 
 
+class AnEmptyBackup(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELPERS)):
+    back_up, put_back = InAFolder.back_up, InAFolder.put_back
+
+    def test_a_studio_that_keeps_running_takes_a_backup_with_no_lectures(self):
+        backup = self.back_up()
+        self.lecture()
+        self.overview()
+        shutil.copy(self.cluster.folder / "library/identity", backup)
+        self.put_back(backup)
+        self.assertEqual(self.overview().get("code"), "unavailable")
+        self.cluster.run("lectures", "restored", check=False)
+        self.assertEqual(self.overview().get("lectures"), [])
+        self.lecture()
+
+
 class InABucket(InAFolder):
     make_cluster = vars(test_studio.InABucket)["make_cluster"]
     test_three_runs_after_a_restore_open_nothing_at_an_edge_with_an_old_copy = None  # Only folders have copies.

@@ -88,9 +88,9 @@ class InAFolder(unittest.TestCase):
         wait_until("the studio", lambda: subprocess.run(ready, capture_output=True).returncode == 0)
         return process
 
-    def restart(self, **settings):
+    def restart(self, name="a", **settings):
         self.studio.kill()
-        self.studio = self.start_studio("a", **settings)
+        self.studio = self.start_studio(name, **settings)
 
     def ask(self, method, path, body=None, headers={}, token=None):
         lecture = re.match(r"(/v1/studio/lectures/\d+).*(course=[^&]*)", path)
@@ -278,11 +278,11 @@ class InAFolder(unittest.TestCase):
         stand_in.chmod(0o755)
         self.restart_with_mount(f"--bind {stand_in} /usr/bin/ffprobe")
 
-    def restart_with_mount(self, arguments, outer=()):
+    def restart_with_mount(self, arguments, outer=(), name="a"):
         launcher = [*outer, "unshare", "--map-root-user", "--mount", "sh", "-c", f'mount {arguments} && exec "$@"', "sh"]
         if subprocess.run([*launcher, "true"]).returncode != 0:
             self.skipTest("this user may not mount")
-        self.restart(launcher=launcher)
+        self.restart(name, launcher=launcher)
 
     def put_part(self, upload, data):
         (self.folder / "cluster/library/originals" / upload.split("/")[-1] / f"{0:013}").write_bytes(data)
@@ -315,14 +315,17 @@ class InAFolder(unittest.TestCase):
         self.restart()
         self.assertEqual(self.outcome(upload)["state"], "done")
 
-    def restart_with_one_slow_piece(self):
-        """Its FFmpeg waits for ever in the second of a recording's pieces. It makes one at a time."""
-        real, stand_in = self.folder / "real-ffmpeg", self.folder / f"ffmpeg-{self.course}"
+    def restart_with_slow_pieces(self, which="1", name="a"):
+        """Its FFmpeg waits for ever in those of a recording's pieces. It makes one at a time."""
+        real, stand_in = self.folder / f"real-ffmpeg-{which}", self.folder / f"ffmpeg-{which}-{self.course}"
         shutil.copy("/usr/bin/ffmpeg", real)
-        stand_in.write_text('#!/bin/sh\ncase "$*" in *pieces/1/*) exec sleep 600 ;; esac\nexec /usr/bin/ffplay "$@"\n')
+        stand_in.write_text(f'#!/bin/sh\ncase "$*" in *pieces/{which}/*) exec sleep 600 ;; esac\nexec /usr/bin/ffplay "$@"\n')
         stand_in.chmod(0o755)
         one_core = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]
-        self.restart_with_mount(f"--bind {real} /usr/bin/ffplay && mount --bind {stand_in} /usr/bin/ffmpeg", one_core)
+        self.restart_with_mount(f"--bind {real} /usr/bin/ffplay && mount --bind {stand_in} /usr/bin/ffmpeg", one_core, name)
+
+    def restart_with_one_slow_piece(self):
+        self.restart_with_slow_pieces()
         upload = self.upload(self.record("-f lavfi -i testsrc=s=32x32:r=5 -t 76 -g 5 -pix_fmt yuv420p -f mp4"))
         wait_until("the first piece", lambda: self.counted(self.studio, "converted_pieces") == 1)
         return upload
@@ -343,6 +346,28 @@ class InAFolder(unittest.TestCase):
         self.restart()
         self.assertEqual((self.outcome(upload)["state"], self.counted(self.studio, "converted_pieces")), ("done", 1))
         wait_until("the pieces to go", lambda: not self.pieces_of(upload))
+
+    def test_a_studio_that_helps_another_turns_to_a_new_upload(self):
+        slow = self.restart_with_one_slow_piece()
+        wait_until("the second to be begun", lambda: len(self.pieces_of(slow)) == 3)
+        self.studio = self.start_studio("b", conversions=0)  # So that the next restart spares the owner.
+        self.restart_with_slow_pieces("2", name="b")
+        wait_until("the third to be begun", lambda: len(self.pieces_of(slow)) == 4)
+        self.lecture()
+        self.assertEqual(self.ask("DELETE", slow + "?revision=whole").status, 204)
+
+    def test_a_studio_whose_disk_hangs_gives_its_upload_up_and_is_not_ready(self):
+        self.restart_with_ffprobe("exec sleep 600")
+        upload = self.upload(self.video)
+        find = ["pgrep", "--parent", str(self.studio.pid), "--full", "confined"]
+        confined = int(wait_until("its conversion", lambda: subprocess.run(find, capture_output=True).stdout))
+        workshop = Path(Path(f"/proc/{confined}/cmdline").read_text().split("\0")[2])
+        # The studio answers through this file, and the opening of a pipe that nobody reads never ends.
+        os.mkfifo(workshop / "hatch/unfinished")
+        Path(f"/proc/{confined}/fd/1").write_text("wanted 0\n")
+        hung, self.studio = self.studio, self.start_studio("b")
+        wait_until("it is not ready", lambda: b"hangs" in ask(hung.admin, "", "GET", "/readyz").body)
+        self.assertEqual(self.outcome(upload)["state"], "done")
 
     def pieces_of(self, upload):
         folder = self.folder / "cluster/library/pieces" / upload.split("/")[-1]
@@ -519,7 +544,9 @@ class InAFolder(unittest.TestCase):
         cues = "WEBVTT\n\n00:03.900 --> 00:06.000\nkept\n\n00:08.000 --> 00:09.000\nlate\n"
         self.ask("PUT", f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language=en", cues)
         moved = self.edit(lecture, {"trim": {"first": 55, "end": 250}}).json["trim"]
-        self.edit(lecture, {"trim": {**moved, "end": 175}})
+        path = f"/v1/studio/lectures/{lecture}?course={self.course}"
+        path += "&revision=" + self.ask("GET", path).json["revision"]
+        self.assertEqual([self.ask("PATCH", path, {"trim": {**moved, "end": 175}}).status for _ in range(2)], [200, 200])
         shown = wait_until("the new end", lambda: (got := self.watch(self.student, lecture, "/captions")).status == 200 and b"late" not in got.body and got.body)
         self.assertIn(b"kept", shown)
 

@@ -75,10 +75,15 @@ pid_t spawn(const std::string& name, std::vector<std::string> arguments, int out
   ::_exit(kCannotExecute);
 }
 
+bool was_told_to_stop(int status) {
+  constexpr int kFfmpegGotSignal = 255;
+  return WIFSIGNALED(status) ? WTERMSIG(status) == SIGTERM
+                             : WEXITSTATUS(status) == kFfmpegGotSignal;
+}
+
 // A crash, unlike these, may be the input's doing.
 bool was_killed(int status) {
-  constexpr int kFfmpegGotSignal = 255;
-  if (!WIFSIGNALED(status)) return WEXITSTATUS(status) == kFfmpegGotSignal;
+  if (!WIFSIGNALED(status)) return false;
   constexpr std::array kCrashes{SIGSEGV, SIGABRT, SIGFPE, SIGILL, SIGBUS};
   return std::ranges::count(kCrashes, WTERMSIG(status)) == 0;
 }
@@ -115,6 +120,7 @@ ProgramResult run_program(const std::string& name, const std::vector<std::string
     throw MachineFault(fmt::format("{} cannot read or write a file: {}", name,
                                    std::generic_category().message(error)));
   }
+  if (was_told_to_stop(status)) throw MachineFault(name + " was told to stop");
   if (was_killed(status)) throw Killed(name + " was killed, perhaps for want of memory");
 
   std::fseek(errors.get(), 0, SEEK_END);

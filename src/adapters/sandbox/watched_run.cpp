@@ -42,6 +42,10 @@ std::uint64_t bytes_moved_by(const std::filesystem::path& process) {
   return sum;
 }
 
+bool is_request_to_stop(int signal) {
+  return signal == SIGTERM || signal == SIGINT || signal == SIGHUP;
+}
+
 struct Usage {
   std::uint64_t memory_bytes = 0;
   std::uint64_t moved_bytes = 0;
@@ -79,6 +83,14 @@ class Child {
   ~Child() {
     ::kill(-id_, SIGKILL);
     ::waitpid(id_, nullptr, 0);
+  }
+
+  // Requires that its output has ended. If it is dying already, it keeps its cause.
+  bool was_interrupted() const {
+    ::kill(-id_, SIGKILL);
+    siginfo_t end{};
+    return ::waitid(P_PID, id_, &end, WEXITED | WNOWAIT) == 0 && end.si_code == CLD_KILLED &&
+           is_request_to_stop(end.si_status);
   }
 
   // What it writes within a moment. Nothing once its output has ended.
@@ -153,7 +165,7 @@ Ending run_watched(std::vector<std::string> command, const Patience& patience,
       return Ending::kOutOfTime;
     }
   }
-  return Ending::kByItself;
+  return child.was_interrupted() ? Ending::kInterrupted : Ending::kByItself;
 }
 
 }  // namespace convoy::sandbox

@@ -19,7 +19,13 @@ struct Patience {
   std::size_t processes = SIZE_MAX;
 };
 
-enum class Ending : std::uint8_t { kByItself, kOutOfTime, kTooLarge, kStopped };
+enum class Ending : std::uint8_t {
+  kByItself,
+  kOutOfTime,
+  kTooLarge,
+  kStopped,
+  kInterrupted,  // By a signal with which a supervisor or a person stops a program.
+};
 
 // Runs a program that is not trusted, with none of this process's variables or open files, and
 // passes on each line of its output. A line of over 1 MiB is dropped. When this returns, the

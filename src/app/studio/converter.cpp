@@ -1,6 +1,7 @@
 #include "app/studio/converter.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -33,6 +34,19 @@ media::Crew crew_for(const Config::Studio& settings) {
   media::Crew crew = media::share_of_machine(std::max<std::size_t>(settings.conversions, 1));
   crew.cores = usable_cores();
   return crew;
+}
+
+// It counts the processor time that the thread has had.
+clockid_t clock_of_this_thread() {
+  clockid_t clock{};
+  ::pthread_getcpuclockid(::pthread_self(), &clock);
+  return clock;
+}
+
+std::chrono::nanoseconds time_on(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return time.tv_sec * 1s + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace
@@ -89,6 +103,21 @@ bool Converter::is_abandoned(const Upload& upload) {
   return now.since - seen.since > kAbandonedAfter;
 }
 
+bool Converter::can_claim(const Upload& upload) {
+  const auto pause = pauses_.find(upload.id);
+  if (pause != pauses_.end() && std::chrono::steady_clock::now() < pause->second.end) return false;
+  // A later claim under this name is that of a living twin.
+  const bool predecessors = upload.claim.starts_with(studio_) && claims_at_start_ &&
+                            claims_at_start_->contains(upload.claim);
+  return upload.state == State::kWaiting ||
+         (upload.state == State::kConverting && (predecessors || is_abandoned(upload)));
+}
+
+bool Converter::has_own_work() {
+  const std::scoped_lock lock(claiming_);
+  return std::ranges::any_of(uploads_.list(), std::bind_front(&Converter::can_claim, this));
+}
+
 std::optional<uploads::Upload> Converter::claim_next() {
   const std::scoped_lock lock(claiming_);
   const std::vector<Upload> all = uploads_.list();
@@ -104,14 +133,7 @@ std::optional<uploads::Upload> Converter::claim_next() {
     for (const Upload& listed : all) claims_at_start_->insert(listed.claim);
   }
   for (const Upload& listed : all) {
-    const auto pause = pauses_.find(listed.id);
-    if (pause != pauses_.end() && std::chrono::steady_clock::now() < pause->second.end) continue;
-    // A later claim under this name is that of a living twin.
-    const bool predecessors =
-        listed.claim.starts_with(studio_) && claims_at_start_->contains(listed.claim);
-    if (listed.state != State::kWaiting &&
-        (listed.state != State::kConverting || !(predecessors || is_abandoned(listed))))
-      continue;
+    if (!can_claim(listed)) continue;
     const std::string claim = run_ + std::to_string(++claims_);
     auto upload = uploads_.change(listed.id, [&](Upload& latest) {
       if (latest.state != listed.state || latest.beat != listed.beat) return false;
@@ -146,10 +168,19 @@ void Converter::help(const Upload& upload, const std::stop_token& stop) {
   std::stop_source ended;
   const std::stop_callback on_stop(stop, [&] { ended.request_stop(); });
   const std::jthread watch([&](const std::stop_token& over) {
-    while (rest(over, kLookEvery)) {
+    // An idle worker, here or elsewhere, gets one look to take other work first.
+    for (int looks_with_work = 0; rest(over, kLookEvery);) {
       try {
         const auto latest = uploads_.find(upload.id);
-        if (!latest || !latest->pending() || latest->problem == kNoRoom) ended.request_stop();
+        looks_with_work = has_own_work() ? looks_with_work + 1 : 0;
+        if (looks_with_work > 1) {
+          const std::scoped_lock lock(claiming_);
+          helped_.erase(upload.id);
+        }
+        if (!latest || !latest->pending() || lacks_room_for_pieces(latest->problem) ||
+            looks_with_work > 1) {
+          ended.request_stop();
+        }
       } catch (const std::exception&) {
         ended.request_stop();
       }
@@ -178,22 +209,38 @@ bool Converter::change_own(const Upload& claimed, const std::function<void(Uploa
   return upload && own;
 }
 
+// A worker that waits for a process or for the store wakes again and again. One whose disk hangs
+// does not.
+void Converter::keep_claim(const Upload& upload, clockid_t worker,
+                           const std::atomic<double>& progress, std::stop_source& ended,
+                           const std::stop_token& over) {
+  Duration still{};
+  bool hangs = false;
+  for (std::chrono::nanoseconds ran{}; rest(over, kBeatEvery);) {
+    const auto before = std::exchange(ran, time_on(worker));
+    still = ran == before ? still + kBeatEvery : Duration();
+    if (const bool now = still >= kAbandonedAfter; now != std::exchange(hangs, now))
+      now ? ++hanging_ : --hanging_;
+    if (ran == before) continue;
+    try {
+      const auto beat = [&](Upload& own) {
+        ++own.beat;
+        own.progress = progress;
+      };
+      if (!change_own(upload, beat)) ended.request_stop();
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot renew the claim on upload {}: {}", upload.id, error.what());
+    }
+  }
+  if (hangs) --hanging_;
+}
+
 void Converter::attempt(const Upload& upload, const std::stop_token& stop) {
   std::stop_source ended;
   const std::stop_callback on_stop(stop, [&] { ended.request_stop(); });
   std::atomic<double> progress = 0;
-  const std::jthread heart([&](const std::stop_token& over) {
-    while (rest(over, kBeatEvery)) {
-      try {
-        const auto beat = [&](Upload& own) {
-          ++own.beat;
-          own.progress = progress;
-        };
-        if (!change_own(upload, beat)) ended.request_stop();
-      } catch (const std::exception& error) {
-        spdlog::warn("cannot renew the claim on upload {}: {}", upload.id, error.what());
-      }
-    }
+  const std::jthread heart([&, worker = clock_of_this_thread()](const std::stop_token& over) {
+    keep_claim(upload, worker, progress, ended, over);
   });
   std::optional<Failure> failure;
   LectureId made = 0;
@@ -244,12 +291,16 @@ void Converter::give_back(const Upload& upload, const Failure& failure) {
     pause.length = std::clamp(2 * pause.length, 2 * kLookEvery, kLongestPause);
     pause.end = std::chrono::steady_clock::now() + pause.length;
   }
-  if (files_fault || failure.problem == kNoRoom) delete_pieces(upload);
+  if (files_fault || lacks_room_for_pieces(failure.problem)) delete_pieces(upload);
   change_own(upload, [&](Upload& own) {
     own.problem = failure.problem;
     if (failure.fault == Failure::Fault::kUnclear) ++own.failures;
     own.state = files_fault || own.failures >= kMostFailures ? State::kFailed : State::kWaiting;
   });
+}
+
+bool Converter::lacks_room_for_pieces(const std::string& problem) const {
+  return problem == kNoRoom && !storage_.remote();
 }
 
 void Converter::delete_pieces(const Upload& upload) const try {
@@ -285,7 +336,8 @@ void Converter::convert(const Upload& upload, const std::stop_token& stop,
   Workshop workshop(storage_, memory_mib_);
   const std::string hash = fetch_original(upload, workshop, stop);
   // What found no room may fit without a second copy of its pieces.
-  const auto role = upload.problem == kNoRoom ? PieceClerk::Role::kAlone : PieceClerk::Role::kOwner;
+  const auto role =
+      lacks_room_for_pieces(upload.problem) ? PieceClerk::Role::kAlone : PieceClerk::Role::kOwner;
   PieceClerk clerk(workshop.folder(), uploads_.pieces_of(upload.id), role, pieces_made_);
   const media::Storage::Draft draft(storage_);
   media::Lecture lecture =

@@ -23,6 +23,8 @@ class Converter {
   // An upload may have become whole.
   void wake();
 
+  // Whether a conversion has not run for so long that other studios take it over.
+  bool hangs() const { return hanging_ > 0; }
   std::uint64_t converting() const { return converting_; }
   std::uint64_t converted() const { return converted_; }
   std::uint64_t failures() const { return failures_; }
@@ -50,11 +52,20 @@ class Converter {
 
   void work(const std::stop_token& stop);
   std::optional<Upload> claim_next();
-  // Another studio's, which is made in pieces. It gives each only once.
+  // Another studio's, which is made in pieces. It gives each only once, unless the help was broken
+  // off for other work.
   std::optional<Upload> next_to_help();
   void help(const Upload& upload, const std::stop_token& stop);
+  // These two require `claiming_`.
   bool is_abandoned(const Upload& upload);
+  bool can_claim(const Upload& upload);
+  bool has_own_work();
   void attempt(const Upload& upload, const std::stop_token& stop);
+  // Renews the claim while the `worker` runs, and ends that one's work if it is lost.
+  void keep_claim(const Upload& upload, clockid_t worker, const std::atomic<double>& progress,
+                  std::stop_source& ended, const std::stop_token& over);
+  // Whether the last attempt found no room on a disk that the library's pieces share.
+  bool lacks_room_for_pieces(const std::string& problem) const;
   // Of the exception that is being handled.
   static Failure failure_of(const Upload& upload);
   void give_back(const Upload& upload, const Failure& failure);
@@ -87,6 +98,7 @@ class Converter {
   std::condition_variable_any woken_;
   bool news_ = false;
   std::atomic<std::uint64_t> converting_ = 0;
+  std::atomic<std::uint64_t> hanging_ = 0;
   std::atomic<std::uint64_t> converted_ = 0;
   std::atomic<std::uint64_t> failures_ = 0;
   std::atomic<std::uint64_t> pieces_made_ = 0;

@@ -113,7 +113,13 @@ net::HttpResponse LectureRoutes::edit(const Call& call, const std::string& cours
   const std::string poster = asked.trim ? make_poster(expected, draft) : "";
   const Lecture changed = storage_.change(old.id, draft, [&](Lecture& latest) {
     const std::string before = encode(latest);
+    const Frame moved_by = latest.trim_moved_by;
     asked.apply(latest, course, std::time(nullptr));
+    // The first request may have sent back a start that was moved, and so have kept this.
+    if (asked.trim && asked.trim->first == latest.trim.first &&
+        call.parameter("revision") != std::to_string(latest.revision)) {
+      latest.trim_moved_by = moved_by;
+    }
     require_revision(call, latest, encode(latest) == before);
     if (!asked.unlink && !course_title.empty())
       latest.own_listing(course).course_title = course_title;

@@ -105,6 +105,7 @@ net::HttpResponse Studio::route(const Call& call) {
 }
 
 std::optional<std::string> Studio::trouble() const {
+  if (converter_.hangs()) return "a conversion hangs, perhaps on the disk of library.folder";
   const std::scoped_lock lock(mutex_);
   return trouble_;
 }

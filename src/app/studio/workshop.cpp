@@ -7,6 +7,7 @@
 #include "adapters/sandbox/watched_run.h"
 #include "app/studio/disk_room.h"
 #include "app/studio/findings.h"
+#include "base/core/clock.h"
 
 namespace convoy::studio {
 namespace {
@@ -70,6 +71,7 @@ void Workshop::run(const std::vector<std::string>& task, const Watch& watch) {
                                    std::to_string(memory_mib_)};
   command.insert(command.end(), task.begin(), task.end());
   bool done = false;
+  const Time began = monotonic_now();
   const auto ending = sandbox::run_watched(
       std::move(command),
       {watch.longest, kLongestWithoutProgress, memory_in_all(memory_mib_),
@@ -86,7 +88,12 @@ void Workshop::run(const std::vector<std::string>& task, const Watch& watch) {
         if (watch.on_line) watch.on_line(line);
       },
       watch.check);
-  if (ending == sandbox::Ending::kOutOfTime) throw Unconvertible(kOutOfTime);
+  if (ending == sandbox::Ending::kOutOfTime) {
+    if (monotonic_now() - began >= watch.longest) throw Unconvertible(kOutOfTime);
+    throw media::Killed("its conversion stood still");  // For the file, or for the disk.
+  }
+  if (ending == sandbox::Ending::kInterrupted)
+    throw media::MachineFault("its conversion was told to stop");
   if (ending == sandbox::Ending::kTooLarge)
     throw Unconvertible("its conversion took too much memory, or too many processes");
   if (!done) throw media::Killed("its conversion broke off, perhaps for want of memory");

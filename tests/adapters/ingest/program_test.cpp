@@ -18,8 +18,14 @@ TEST(Program, ThatIsMissingIsNamed) {
 }
 
 TEST(Program, ThatIsKilledHasNotRefusedItsInput) {
-  for (const char* script : {"kill -KILL $$", "exit 255"})
-    EXPECT_THROW(run_program("sh", {"-c", script}), Killed);
+  EXPECT_THROW(run_program("sh", {"-c", "kill -KILL $$"}), Killed);
+  for (const char* script : {"kill -TERM $$", "exit 255"}) {
+    EXPECT_THAT(
+        [&] {
+          run_program("sh", {"-c", script});
+        },
+        ::testing::ThrowsMessage<MachineFault>(::testing::HasSubstr("told to stop")));
+  }
   EXPECT_FALSE(run_program("sh", {"-c", "exit 1"}).succeeded);
 }
 

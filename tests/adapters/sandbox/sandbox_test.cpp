@@ -137,6 +137,12 @@ TEST_F(WatchedRun, EndsOneThatIsSilentOrSlowOrUnwanted) {
   EXPECT_EQ(run("sleep 600", {1h, 1h}, unwanted.get_token()), Ending::kStopped);
 }
 
+TEST_F(WatchedRun, TellsARequestToStopFromOtherDeaths) {
+  EXPECT_EQ(run("kill -TERM $$", {1h, 1h}), Ending::kInterrupted);
+  EXPECT_EQ(run("kill -KILL $$", {1h, 1h}), Ending::kByItself);
+  EXPECT_EQ(run("exec sleep 600 >&-", {1h, 1h}), Ending::kByItself);
+}
+
 TEST_F(WatchedRun, LetsOneGoOnThatReadsAndWritesWithoutALine) {
   EXPECT_EQ(run("timeout --foreground 4 cat /dev/zero >/dev/null; echo end", {1h, 3s}),
             Ending::kByItself);
