@@ -10,4 +10,6 @@ It is known by reading, from [the work on going back](../going-on-unsaved.md). T
 **Why no edge can mend it.** It has four answers to that save, and silence. `no_quorum` sends them back. A ticket or silence leaves them standing until the quorum returns. `saved` and `superseded` are false, and the second ends their saving.
 Edges serve the web player, so a reload ends it.
 
+Nor can an edge refuse them by version. A `play` names none, and theirs are also those of a simple player that follows today's protocol, which must keep working.
+
 **Test.** `Failure.KnownBugAPlayerThatNamesNoEdgeIsTakenForAVictim`.

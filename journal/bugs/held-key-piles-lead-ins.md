@@ -1,6 +1,6 @@
 # The last seek of a held arrow key waits behind the lead-ins of the others
 
-**State:** open
+**State:** fixed for keys. Open for a script that seeks 30 times a second
 
 **Cost:** On a clean 3 Mbit/s link the first frame takes 0.7 to 1.1 s after ten repeats
 
@@ -8,6 +8,6 @@ Found by an independent tester (a model), and also in 3915fcf. One seek to the s
 
 **Cause.** Each repeat sends its own request. The edge admits each and writes its lead-in, which [cannot be taken back](still-delays-play.md).
 
-**No fix was tried.** Keys could seek only when they are let go, as a drag does. That changes what a held key shows, and what is saved if the page closes meanwhile.
+**Fix.** A key's repeats only move along the bar, with its thumbnails, and it seeks when it is let go, as a drag does. A page that closes meanwhile saves where the first press led.
 
-**Test.** "the last seek of a held key waits behind the lead-ins of the others", in `KnownBug` of `web/test/renditions.test.ts`.
+**Tests.** "a held arrow key moves along the bar, and seeks when it is let go" in `web/test/browser/course.test.ts`. What is left: "the last seek of a held key waits behind the lead-ins of the others", in `KnownBug` of `web/test/renditions.test.ts`.

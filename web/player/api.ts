@@ -73,7 +73,7 @@ export class HttpError extends Error {
   constructor(
     readonly status: number,
     readonly body = "",
-    /** The time until the lecture's release, if that is the reason. */
+    /** The time until the lecture's release, if that is the reason. Infinite if none is set. */
     readonly opensIn?: number,
     /** What is wrong with the token, if that is the reason. */
     readonly code?: string,
@@ -82,7 +82,8 @@ export class HttpError extends Error {
   }
 
   static of({ status, headers }: Response, body: string): HttpError {
-    const wait = status === 403 && Number(headers.get("Retry-After"));
+    const unscheduled = body.startsWith("This lecture is not released");
+    const wait = status === 403 && (unscheduled ? Infinity : Number(headers.get("Retry-After")));
     const code = /error_description="(\w+)"/.exec(headers.get("WWW-Authenticate") ?? "")?.[1];
     return new HttpError(status, body, wait ? 1000 * wait : undefined, code);
   }

@@ -417,7 +417,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   }
 
   private sessionOptions(): SessionOptions {
-    const seconds = Number(this.getAttribute("buffer") ?? NaN) || DEFAULT_LIMITS.seconds;
+    const wanted = parseFloat(this.getAttribute("buffer") ?? "");
+    const seconds = Number.isNaN(wanted) ? DEFAULT_LIMITS.seconds : wanted;
     return {
       lecture: Number(this.getAttribute("lecture")),
       frame: this.claimStart(),

@@ -57,6 +57,8 @@ class Rig implements Environment {
   braked = 0;
   /** What would wait longer than this is lost, and TCP sends it again. */
   queueMs = Infinity;
+  /** A second edge answers too. The first then sends no more than the link's queue has taken. */
+  private hasRival = false;
   private readonly routes = new Routes(this, routeTo("a"), 2 * ONE_WAY_MS);
   private readonly ladder = new Ladder(RENDITIONS, KEY_INTERVAL, this.routes.path);
   private lastHeard?: PlayerMessage;
@@ -89,6 +91,11 @@ class Rig implements Environment {
   ) {
     this.ladder.shownWidth = shownWidth;
     if (plays) this.play(1010);
+  }
+
+  addRival(): void {
+    this.hasRival = true;
+    this.routes.learn(routeTo("a", "b"));
   }
 
   play(frame: number): void {
@@ -135,14 +142,21 @@ class Rig implements Environment {
   }
 
   dial(_edge: string, first: PlayerMessage, events: SocketEvents): Socket {
+    if (this.hasRival) {
+      this.linkFreeAt = Math.min(this.linkFreeAt, this.time + 250);
+      this.down.length = this.up.length = 0;
+      this.events = this.stream = undefined;
+    }
     const mayDoubt = (): boolean =>
       this.time >= this.heardAt + SILENCE_MS && this.doubtsAllowed-- > 0;
     assert(!this.events || mayDoubt(), "a slow link was taken for a dead edge");
     // A rival shares the link, so the present edge speaks first.
     if (this.events) return { send() {}, close() {} };
     this.events = events;
-    const send = (text: string): void =>
-      void this.up.push({ at: this.time + ONE_WAY_MS, message: JSON.parse(text) as PlayerMessage });
+    const send = (text: string): void => {
+      const message = JSON.parse(text) as PlayerMessage;
+      if (this.events === events) this.up.push({ at: this.time + ONE_WAY_MS, message });
+    };
     send(JSON.stringify(first));
     return { send, close() {} };
   }
@@ -215,6 +229,7 @@ class Rig implements Environment {
     if (switching) this.switches++;
     if (switching && held) this.braked++;
     this.send({ type: "admitted", request, frame, frames: 90_000, viewing: 1, stamp: this.time });
+    if (message.save) this.send({ ...message.save, type: "saved" });
     const { patience_ms = 0 } = message;
     this.stream = { next: frame, dueAt: this.time + patience_ms, rendition, leadIn: !patience_ms };
   }
@@ -357,6 +372,20 @@ test("a link that slows down gets a smaller rendition with no skip, and the old 
   rig.run(20);
   assert.equal(rig.rendition, STANDARD);
 });
+
+for (const kbit_s of [350, 500]) {
+  test(`one that falls to ${kbit_s} kbit/s does not wait behind the larger frames`, () => {
+    for (let phase = 0; phase < 2; phase += 0.5) {
+      const rig = new Rig(5000);
+      rig.run(15 + phase);
+      rig.addRival();
+      rig.kbit_s = kbit_s;
+      rig.run(40);
+      assert.equal(rig.rendition, SMALL);
+      assert(rig.frozen() < 10_000, `frozen for ${rig.frozen()} ms`);
+    }
+  });
+}
 
 test("a paused seek shows the sharpest picture that the screen can use", () => {
   const rig = new Rig(8000, 2560);

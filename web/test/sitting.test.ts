@@ -122,14 +122,15 @@ describe("on HLS", () => {
 
   test("what plays after the bar is let go is not dated as a pause", async (t) => {
     const page = returning(t);
-    const { video } = await openHls(page);
+    const { video } = await openHls(page, 500);
+    page.a.saveFailure = page.b.saveFailure = "no_quorum";
     void video.play();
     await page.run(2000);
     video.pause();
     video.currentTime = 500;
     await page.run(100);
     void video.play();
-    await page.run(6000);
+    await page.run(12_000);
     assert.equal(page.posts.at(-1)!.paused_ms, undefined);
   });
 

@@ -110,6 +110,7 @@ void fields(auto& io, Is<Play> auto& play) {
   io.optional("pass", play.pass);
   io.optional("waited_ms", play.waited);
   io.optional("silent", play.silent);
+  io.optional("turned_away", play.turned_away);
   io.optional("skip_glances", play.skip_glances);
   io.check(is_offered_speed(play.speed), "\"speed\" must be 75, 100, 125, 150, 175 or 200");
   io.check(play.rendition <= kLastRendition, "\"rendition\" must be from 0 to 15");

@@ -95,8 +95,9 @@ struct Play {
   std::optional<Save> save;
   std::optional<Frame> acknowledged;
   std::string pass;
-  Duration waited{};  // The screen has been owed a frame for this long.
-  Address silent;     // In a recovery: the edge whose silence is the only sign of a failure.
+  Duration waited{};         // The screen has been owed a frame for this long.
+  Address silent;            // In a recovery: the edge whose silence is the only sign of a failure.
+  bool turned_away = false;  // In a start: an edge has refused the last request for want of room.
   bool skip_glances = false;  // With no frame: continue from the latest place that is no glance.
 };
 

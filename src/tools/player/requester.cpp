@@ -1,5 +1,7 @@
 #include "tools/player/requester.h"
 
+#include <utility>
+
 namespace convoy::player {
 
 bool Requester::has_asked(const EdgeLink* link) const {
@@ -56,6 +58,7 @@ EdgeLink& Requester::repeat_handover(Time now, Admission admission) {
 void Requester::begin(Time now, wire::Play play, Choices choices, bool urgent) {
   play.pass = pass_;
   play.reports = play.few_beats = true;
+  play.turned_away = std::exchange(turned_away_, false) && play.reason == wire::PlayReason::kStart;
   request_.emplace(context_, now, play, std::move(choices), urgent, /*hurries=*/!unheard_);
   if (play.after_failure && now < admitted_by_) request_->need_rivals_by(admitted_by_);
 }
@@ -88,6 +91,7 @@ std::optional<Requester::Refusal> Requester::on_refused(Time now, LinkId link,
   if (!request_ || request_->play().request != refused.request) return std::nullopt;
   forget_full_cluster();
   on_heard();
+  turned_away_ |= refused.short_of != wire::Shortage::kNone && refused.cause == wire::Cause::kNone;
   if (refused.everywhere) {
     cluster_full_until_ = now + refused.retry + timing::kQuietSpell;
     kept_.close_refusers();

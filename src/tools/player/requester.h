@@ -70,6 +70,7 @@ class Requester {
   KeptLinks kept_;
   Time cluster_full_until_ = Time::min();  // So long, an edge that needs no handshake goes first.
   bool unheard_ = false;                   // The last request reached no edge.
+  bool turned_away_ = false;               // An edge has refused it for want of room.
   Time unheard_at_ = Time::min();          // When one last did so.
   Time admitted_by_ = Time::min();  // When the last action to be admitted was owed its answer.
   RateLimit limit_{16, timing::kRequestGap};

@@ -100,6 +100,19 @@ export class Ladder {
     return this.idOf(this.sharpest);
   }
 
+  /** For a rendition whose frames block the link. False if there is no smaller one. */
+  giveUp(now: number, rendition: number): boolean {
+    const index = this.rungs.findIndex(({ id }) => id === rendition);
+    if (index > 0) this.retreat(now, index);
+    return index > 0;
+  }
+
+  /** It has lately proved too much for the link. */
+  isBanned(now: number, rendition: number): boolean {
+    const index = this.rungs.findIndex(({ id }) => id === rendition);
+    return now < this.ban.until && index >= this.ban.from;
+  }
+
   /** 0 for no picture at all. */
   widthOf(rendition: number | undefined): number {
     if (rendition === undefined) return 0;

@@ -1,11 +1,15 @@
 import type { Path } from "./path.js";
 import { nominalPeriod, NORMAL_SPEED } from "./protocol.js";
-import { RATE_WINDOW_MS, SCREEN_ALLOWANCE_MS, SHOW_BY_MS, STIFFNESS_MS } from "./timing.js";
+import {
+  LONGEST_MESSAGE_MS,
+  RATE_WINDOW_MS,
+  SCREEN_ALLOWANCE_MS,
+  SHOW_BY_MS,
+  STIFFNESS_MS,
+} from "./timing.js";
 
 // The least wait for a first frame that can still be on time.
 const HURRIED_MS = 40;
-// A message holds this many frames at most. Only video beyond them is a lead.
-const MESSAGE_FRAMES = 6;
 // Frames, sound and even a hidden tab's timers come more often. The page was suspended, so
 // nobody saw or heard what fell due meanwhile.
 export const SLEEP_MS = 1500;
@@ -127,7 +131,8 @@ export class Playhead {
   private start(now: number, end: number): void {
     const { leastCushion, showBy } = this;
     this.startsWith = leastCushion + (showBy === undefined ? 0 : this.path.startingCushion);
-    const lead = Math.max(end - this.position - MESSAGE_FRAMES, 0) * this.nominal;
+    // Only video beyond one message's is a lead.
+    const lead = Math.max((end - this.position) * this.nominal - LONGEST_MESSAGE_MS, 0);
     const left = (showBy ?? -Infinity) - now;
     // One that is late anyway may as well begin smoothly.
     const longest =

@@ -93,6 +93,7 @@ export interface Play {
   waited_ms?: number;
   /** In a recovery: the edge whose silence is the only sign of a failure. */
   silent?: string;
+  turned_away?: boolean;
   skip_glances?: boolean;
 }
 

@@ -33,6 +33,8 @@ export class Requester {
   private unheard = false;
   /** When one last did so. */
   private unheardAt = -Infinity;
+  /** An edge has refused the last request for want of room. */
+  private turnedAway = false;
   /** So long, an edge that needs no handshake goes first. */
   private clusterFullUntil = -Infinity;
   /** When the last action to be admitted was owed its answer. */
@@ -173,6 +175,7 @@ export class Requester {
     if (this.request?.id !== refused.request) return undefined;
     this.forgetFullCluster();
     this.onHeard();
+    this.turnedAway ||= refused.short_of !== undefined && !refused.cause;
     if (refused.everywhere) {
       this.clusterFullUntil = this.environment.now() + refused.retry_ms + QUIET_SPELL_MS;
       this.kept.closeRefusers();
@@ -223,7 +226,15 @@ export class Requester {
 
   private begin(play: Play, choices: Choices, urgent: boolean): Request {
     this.withdraw();
-    const whole = { ...play, reports: true, few_beats: true, pass: this.pass || undefined };
+    const turned_away = (this.turnedAway && play.reason === "start") || undefined;
+    this.turnedAway = false;
+    const whole = {
+      ...play,
+      turned_away,
+      reports: true,
+      few_beats: true,
+      pass: this.pass || undefined,
+    };
     return (this.request = new Request(
       this.environment,
       ++this.lastRequest,

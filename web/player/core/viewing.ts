@@ -127,6 +127,9 @@ export class Viewing implements FeedListener, Saving {
   private heldUntil = 0;
   /** Of the viewing that left this one its feed. */
   private missed: Frames[] = [];
+  private leftSilentEdgeAt = -Infinity;
+  /** When it asked for a smaller rendition, until that comes. */
+  private shrinkingSince = Infinity;
   /** No WebSocket can take its saves, and HTTP has not failed since that showed. */
   private posts = false;
 
@@ -396,6 +399,7 @@ export class Viewing implements FeedListener, Saving {
       this.place.save(this.standingPlace());
     if (this.jump?.stage === "booking" && now >= this.jump.due) this.useBuffer(this.booking!);
     if (now >= this.actedAt + SHOW_BY_MS) this.playMeanwhile();
+    if (now >= this.shrinkingSince + SILENCE_MS) this.leaveBacklog();
     if (!this.jump) {
       if (!this.stopped && now >= this.askAt) this.keepFed();
     } else if (!this.paused && isRefused(this.jump) && now >= this.jump.due) {
@@ -440,6 +444,7 @@ export class Viewing implements FeedListener, Saving {
     this.cramped = false;
     this.askAt = -Infinity;
     this.admittedAt = this.environment.now();
+    if (play.silent !== undefined) this.leftSilentEdgeAt = this.admittedAt;
     this.framesAt = Infinity;
     this.grantedSpeed = play.speed;
     if (this.booking) return this.onBooked(this.booking, admitted.frame);
@@ -589,7 +594,11 @@ export class Viewing implements FeedListener, Saving {
     const lead = playhead.leadOf(frames.first, now);
     this.feed.noteShortfall(playhead.moving ? playhead.shortfall(lead) : 0);
     const better = this.ladder.afterFrames(now, frames, this.playingSpeed, lead);
-    if (better !== undefined && !this.jump && !held) this.feed.switchTo(better);
+    if (!this.ladder.isBanned(now, frames.rendition)) this.shrinkingSince = Infinity;
+    if (better === undefined || this.jump || held) return;
+    if (this.ladder.isBanned(now, frames.rendition))
+      this.shrinkingSince = Math.min(this.shrinkingSince, now);
+    this.feed.switchTo(better);
   }
 
   onRevived(): void {
@@ -609,6 +618,11 @@ export class Viewing implements FeedListener, Saving {
     if (this.id === 0) return;
     this.heldUntil = 0;
     if (this.feed.reception.owesFirstFrame) return this.startAgain(retry);
+    // The next edge has fallen silent too, so it is a key frame that takes the link so long.
+    const now = this.environment.now();
+    const again = sign === "silence" && now < this.leftSilentEdgeAt + QUIET_SPELL_MS;
+    if (again && this.ladder.giveUp(now, this.feed.reception.rendition))
+      this.shrinkingSince = -Infinity;
     // A viewer who was waiting for a stream to pass has no companions, and can simply ask again
     // while they have time to wait.
     const ahead = (this.buffer.end - this.playhead.position) * nominalPeriod(this.playingSpeed);
@@ -766,6 +780,21 @@ export class Viewing implements FeedListener, Saving {
     if (!this.booking || this.place.gated) return;
     this.booking.stage = "playing meanwhile";
     this.runScreen();
+  }
+
+  /**
+   * A switch is answered behind all the larger frames that the link has not carried yet, and a
+   * recovery brings more of them. A request for the screen's own frame may go to another edge.
+   */
+  private leaveBacklog(): void {
+    const { playhead, speed } = this;
+    if (this.paused || this.jump) return void (this.shrinkingSince = Infinity);
+    if (!playhead.running || playhead.moving || (this.supply.victim && !this.place.settled)) return;
+    this.shrinkingSince = Infinity;
+    this.feed.abandonFrames();
+    playhead.hold();
+    this.supply.startAgain();
+    this.askJump({ target: playhead.position, speed, need: "owed" });
   }
 
   /** A speed that is still to be granted will begin where the screen has got to. */

@@ -1,5 +1,5 @@
 import type Hls from "hls.js";
-import { delay, firstFrame, HttpError, type Lecture } from "../api.js";
+import { captionLanguage, delay, firstFrame, HttpError, type Lecture } from "../api.js";
 import { hasLostItsEdge, linkToCopy } from "../copies.js";
 import type { Offer } from "../core/other-places.js";
 import { Backoff, RateLimit } from "../core/pacing.js";
@@ -118,6 +118,13 @@ export class PlainPlayer {
     return Array.from(this.video.textTracks).find(({ mode }) => mode === "showing")?.language;
   }
 
+  /** It turns none on. */
+  preferCaptions(language: string): void {
+    if (this.captions === undefined) return;
+    this.options.captions = captionLanguage(this.lecture, language);
+    if (!this.loading) this.showCaptions();
+  }
+
   startAt(frame: number): void {
     this.seek(frame);
   }
@@ -230,13 +237,19 @@ export class PlainPlayer {
   private onLoaded(): void {
     this.loading = false;
     this.goToStart();
-    for (const track of Array.from(this.video.textTracks))
-      if (track.language === this.options.captions) track.mode = "showing";
+    this.showCaptions();
     if (!this.options.playing) return;
     this.goingOn = true;
     const done = (): void => void (this.goingOn = false);
     // If the browser wants a click, it shows its own button.
     this.video.play().then(done, done);
+  }
+
+  private showCaptions(): void {
+    for (const track of Array.from(this.video.textTracks)) {
+      if (track.language === this.options.captions) track.mode = "showing";
+      else if (this.options.captions && track.mode === "showing") track.mode = "disabled";
+    }
   }
 
   private tick(): void {

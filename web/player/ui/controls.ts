@@ -165,7 +165,8 @@ export class Controls implements Commands {
     this.owner.play();
   }
 
-  skip(seconds: number): void {
+  skip(seconds: number, held = false): void {
+    if (held && this.owner.session) return this.scrubber.step(seconds * FRAMES_PER_SECOND);
     this.seek(({ position }) => position + seconds * FRAMES_PER_SECOND, "skipTo");
   }
 
@@ -203,6 +204,7 @@ export class Controls implements Commands {
   suggestLanguage(language: string | null): void {
     if (!language) return;
     this.preferences.language = language;
+    this.owner.plain?.preferCaptions(language);
     this.owner.onPreferences(this.preferences);
   }
 
@@ -286,7 +288,13 @@ export class Controls implements Commands {
     for (const type of ["pointermove", "pointerdown", "keydown", "focusin"]) {
       this.frame.addEventListener(type, () => (this.activeAt = performance.now()));
     }
+    const letGo = (): void => {
+      const frame = this.scrubber.endSteps();
+      if (frame !== undefined) this.seek(() => frame, "skipTo");
+    };
+    for (const type of ["keyup", "focusout"]) this.frame.addEventListener(type, letGo);
     this.frame.onkeydown = (event) => {
+      if (!event.repeat) letGo();
       if (event.key === "Escape") this.escape();
       else if (!this.owner.plain) handleKey(event, this.root.activeElement, this);
     };

@@ -1,7 +1,8 @@
 /** What the keys and the buttons can do. */
 export interface Commands {
   togglePlay(): void;
-  skip(seconds: number): void;
+  /** The repeats of a `held` key only move along the bar. */
+  skip(seconds: number, held?: boolean): void;
   stepFrame(direction: 1 | -1): void;
   seekToShare(share: number): void;
   stepSpeed(direction: 1 | -1): void;
@@ -13,15 +14,15 @@ export interface Commands {
   toggleContents(): void;
 }
 
-const BINDINGS: Record<string, (commands: Commands) => void> = {
+const BINDINGS: Record<string, (commands: Commands, held: boolean) => void> = {
   " ": (commands) => commands.togglePlay(),
   k: (commands) => commands.togglePlay(),
-  j: (commands) => commands.skip(-10),
-  l: (commands) => commands.skip(10),
-  arrowleft: (commands) => commands.skip(-5),
-  arrowright: (commands) => commands.skip(5),
-  pagedown: (commands) => commands.skip(-60),
-  pageup: (commands) => commands.skip(60),
+  j: (commands, held) => commands.skip(-10, held),
+  l: (commands, held) => commands.skip(10, held),
+  arrowleft: (commands, held) => commands.skip(-5, held),
+  arrowright: (commands, held) => commands.skip(5, held),
+  pagedown: (commands, held) => commands.skip(-60, held),
+  pageup: (commands, held) => commands.skip(60, held),
   ",": (commands) => commands.stepFrame(-1),
   ".": (commands) => commands.stepFrame(1),
   home: (commands) => commands.seekToShare(0),
@@ -49,7 +50,7 @@ export function handleKey(event: KeyboardEvent, focused: Element | null, command
   if (event.ctrlKey || event.metaKey || event.altKey || belongsToControl(focused, event.key))
     return;
   const binding = BINDINGS[event.key.toLowerCase()];
-  if (binding) binding(commands);
+  if (binding) binding(commands, event.repeat);
   else if (/^\d$/.test(event.key)) commands.seekToShare(Number(event.key) / 10);
   else return;
   event.preventDefault();

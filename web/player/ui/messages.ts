@@ -42,7 +42,7 @@ export function messageForFinalError(error: unknown): string | undefined {
   if (status >= 500 || status === 429) return undefined;
   const opens = /^This lecture opens at (\S+)/.exec((error as HttpError).body)?.[1];
   if (opens) return WORDS.notYet(formatDate(new Date(opens)));
-  if ((error as HttpError).body.startsWith("This lecture is not released")) return WORDS.unreleased;
+  if ((error as HttpError).opensIn === Infinity) return WORDS.unreleased;
   if (status === 401) return messageForSignIn(error as HttpError);
   return status === 403 ? WORDS.forbidden : WORDS.notFound;
 }

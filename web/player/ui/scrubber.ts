@@ -19,6 +19,8 @@ export class Scrubber {
   private hovered?: number;
   /** The finger has gone up or down, more than along the bar. The input follows it all the same. */
   private scrolling = false;
+  /** The drag is a held key's. */
+  private stepping = false;
   private marked?: Lecture;
   private drawn?: ImageBitmap | null;
 
@@ -52,6 +54,21 @@ export class Scrubber {
 
   get inUse(): boolean {
     return this.dragging || this.hovered !== undefined;
+  }
+
+  /** For a held key, which seeks once too, when it is let go. */
+  step(frames: number): void {
+    this.dragging = this.stepping = true;
+    this.input.valueAsNumber += frames;
+  }
+
+  /** Where such steps have led, if there were any. */
+  endSteps(): number | undefined {
+    const stepped = this.stepping && this.dragging;
+    this.stepping = false;
+    if (!stepped) return undefined;
+    this.dragging = false;
+    return this.frame;
   }
 
   render({ lecture, position, viewing }: Session, thumbnails: Thumbnails | undefined): void {

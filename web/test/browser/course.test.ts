@@ -272,3 +272,41 @@ test("the list under a lecture that was waited for has it once it opens", async 
   await page.locator("#lectures").getByText("Premiere").waitFor();
   assert.equal(await page.locator("#message").textContent(), "");
 });
+
+test("a student who waits at a hidden lecture is offered Play once it is released", async (t) => {
+  const id = String(await cluster.ingest("Hidden", 2, "-an"));
+  await cluster.convoy(
+    "lectures",
+    "edit",
+    id,
+    "--course",
+    "late",
+    "--release",
+    "9999-12-31T23:59:59Z",
+  );
+  // The page's long waits pass at once, and are counted.
+  const script = `const later = setTimeout;
+    window.waits = 0;
+    window.setTimeout = (run, time) => later(run, time >= 12000 ? (waits++, 100) : time)`;
+  const { page } = await open(t, { course: "late", query: `?lecture=${id}`, script });
+  await page.getByText("has not been released yet").waitFor();
+  await until(page, "waits > 3");
+  await cluster.convoy("lectures", "edit", id, "--release", "now");
+  await page.locator("#start").waitFor();
+});
+
+test("a held arrow key moves along the bar, and seeks when it is let go", async (t) => {
+  const viewer = await open(t, { query: `?lecture=${algebra}` });
+  const { page } = viewer;
+  await page.locator("#frame.ready").focus();
+  for (let repeats = 0; repeats < 4; repeats++) {
+    await page.keyboard.down("ArrowRight");
+    await page
+      .locator("#now")
+      .getByText(`0:${String(5 + 5 * repeats).padStart(2, "0")}`)
+      .waitFor();
+  }
+  assert.equal(await page.evaluate(() => player.currentTime), 5);
+  await page.keyboard.up("ArrowRight");
+  assert.equal(await page.evaluate(() => player.currentTime), 20);
+});

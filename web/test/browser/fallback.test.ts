@@ -231,6 +231,16 @@ test("captions that are on stay on, until they are turned off in the browser's c
   assert.equal(await page.evaluate("player.controls.preferences.captions"), false);
 });
 
+test("a page may choose the captions' language there too", async (t) => {
+  const viewer = await open(t, "kay", NO_DECODER);
+  await loadedAt(viewer);
+  await until(viewer.page, `${SHOWING} === "en"`);
+  await viewer.page.evaluate(`player.plain.lecture.caption_tracks.push({ language: "es" });
+    player.shadowRoot.querySelector("#plain").addTextTrack("subtitles", "", "es");
+    player.setAttribute("captions", "es")`);
+  assert.equal(await viewer.page.evaluate(SHOWING), "es");
+});
+
 test("the next student does not get the place at which the last one left HLS", async (t) => {
   const { page } = await aboutToReturn(t, "lea", []);
   await page.evaluate("player.pause(); player.currentTime = 40");
