@@ -11,6 +11,7 @@ A sign-out of somebody else then made `restore` take that ledger, and the erased
 
 **Fix.** A store's first note is written only after a scan has given the ledger all that the store has. `lectures restored` compares the ledger with every store's notes and with the present store.
 It fails if the ledger names a store that is gone and has no note, as nothing then knows that store's erasures. `erase` and `sign-out` do their work and fail if the ledger is outdated.
+The ledger is read after the notes, or an erasure in between would make it look outdated. No test covers that race.
 
 **What is left.** If the store, etcd and the ledger are all lost, the cluster looks like one that never erased anybody.
 

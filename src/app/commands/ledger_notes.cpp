@@ -197,9 +197,13 @@ void note_current_ledger(const Config& config, const std::filesystem::path& path
       weakly_canonical(path).string()));
 }
 
-void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up) {
+void require_current_ledger(const Config& config, const std::filesystem::path& path,
+                            std::uint64_t backed_up) {
+  // First, or another command's erasure meanwhile would make the ledger look outdated.
+  const std::vector<Notes::OfStore> noted = noted_since(config, open_ledger(path), backed_up);
+  const Ledger ledger = open_ledger(path);
   const Marks held = marks_of(ledger);
-  for (const auto& [store, marks] : noted_since(config, ledger, backed_up)) {
+  for (const auto& [store, marks] : noted) {
     Marks lacking = lacking_in(held, marks);
     // It may have begun a ledger of its own.
     if (!lacking.empty() && store != backed_up && store == find_layout(config).store)
@@ -213,7 +217,8 @@ void require_current_ledger(const Config& config, const Ledger& ledger, std::uin
   }
 }
 
-void require_erasures_since(const Config& config, const Ledger& ledger, WallTime time) {
+void require_erasures_since(const Config& config, const std::filesystem::path& path,
+                            WallTime time) {
   std::map<std::uint64_t, Marks> noted;
   if (!config.cluster.etcd.empty()) {
     const Notes notes(config);
@@ -221,6 +226,7 @@ void require_erasures_since(const Config& config, const Ledger& ledger, WallTime
   }
   Console console(config);
   const Findings found = read_store(console);
+  const Ledger ledger = open_ledger(path);  // Last, as an erasure reaches it first.
   const Marks held = marks_of(ledger);
   const auto any_since = [&](const auto& lacking) {
     return std::ranges::any_of(lacking, [&](const auto& one) { return one.second >= time; });

@@ -27,8 +27,9 @@ void note_current_ledger(const Config& config, const std::filesystem::path& path
                          std::uint64_t store, LedgerState state = LedgerState::kUnchecked);
 // Throws if it lacks a line that was noted in that store or a later one, unless the present store
 // is another, and has that erasure or sign-out itself. It also throws if that store has no note.
-void require_current_ledger(const Config& config, const Ledger& ledger, std::uint64_t backed_up);
+void require_current_ledger(const Config& config, const std::filesystem::path& path,
+                            std::uint64_t backed_up);
 // Throws unless etcd's notes and the present store show that it has every erasure since that time.
-void require_erasures_since(const Config& config, const Ledger& ledger, WallTime time);
+void require_erasures_since(const Config& config, const std::filesystem::path& path, WallTime time);
 
 }  // namespace convoy::store

@@ -222,10 +222,11 @@ std::string restore(Console& console, const Config& config, const std::string& p
   BackupSummary summary;
   summary.in_ledger = open_ledger(options.path).erasures_under({});
   BackupFileReader file(path, [&](std::string_view entries) { summary.add(entries); });
-  Ledger ledger =
-      open_ledger(options.path);  // A backup at the pipe's other end may have written it.
-  if (!options.lost && summary.store && ledger.covers(*summary.store, summary.ledger_since))
-    require_current_ledger(config, ledger, *summary.store);
+  // Only now, as a backup at the pipe's other end may have written it.
+  if (!options.lost && summary.store &&
+      open_ledger(options.path).covers(*summary.store, summary.ledger_since))
+    require_current_ledger(config, options.path, *summary.store);
+  Ledger ledger = open_ledger(options.path);
   if (!summary.first_issuer) {
     summary.first_issuer = issuer_of_unmarked_backup(config, issuer);
   } else if (!issuer.empty()) {

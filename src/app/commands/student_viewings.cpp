@@ -146,7 +146,7 @@ std::string erase_viewings_again(const Config& config, WallTime backup_made) {
     ask(config, question);
   }
   const store::Ledger ledger = store::open_ledger(path);
-  store::require_erasures_since(config, ledger, backup_made);
+  store::require_erasures_since(config, path, backup_made);
   store::Erasures lacking = erased.lacking_of(ledger);
   std::erase_if(lacking, [&](const auto& erasure) { return erasure.second < backup_made; });
   if (lacking.empty()) return "Figures and summaries have nothing of any erased student.\n";

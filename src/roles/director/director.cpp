@@ -35,7 +35,8 @@ Leader* Director::leader() {
 
 std::vector<ZoneOutlook> Director::outlooks(Time now) const {
   if (!leader_ || !leader_->has_taken_over()) return {};
-  return zone_outlooks(now, leader_->roster(), leader_->health(), etcd_zones_, etcd_answers());
+  return zone_outlooks(now, leader_->roster(), leader_->health(), etcd_zones_, etcd_answers(),
+                       silent_etcd_members().size());
 }
 
 bool Director::keeps_order(const Roster::Entry& node) const {

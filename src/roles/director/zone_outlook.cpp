@@ -73,8 +73,8 @@ struct Survey {
     return found != zones.end() && found->second.nodes > 0 && found->second.nodes_up == 0;
   }
 
-  // A director talks to one member, and cannot tell which of the others run.
-  Need etcd(std::span<const ZoneName> members, bool answers) const {
+  // Silent members are taken for those of zones that are down. Any beyond that may be anywhere.
+  Need etcd(std::span<const ZoneName> members, bool answers, std::size_t silent) const {
     const std::size_t majority = members.size() / 2 + 1;
     Need need{"etcd", "Members of etcd", static_cast<double>(majority)};
     if (!answers) return need;
@@ -85,6 +85,12 @@ struct Survey {
       } else {
         add(need, zone, 1, "no zones.NAME.etcd lists the rest");
       }
+      if (is_down(zone) && silent > 0) --silent;
+    }
+    if (const double unsure = std::min(need.left, static_cast<double>(silent)); unsure > 0) {
+      need.left -= unsure;
+      need.perhaps += unsure;
+      need.doubt = "some do not answer";
     }
     return need;
   }
@@ -124,7 +130,8 @@ std::string_view name_of(ZoneOutlook::Verdict verdict) {
 }
 
 std::vector<ZoneOutlook> zone_outlooks(Time now, const Roster& roster, const Health& health,
-                                       std::span<const ZoneName> etcd, bool etcd_answers) {
+                                       std::span<const ZoneName> etcd, bool etcd_answers,
+                                       std::size_t silent_in_etcd) {
   std::map<ZoneName, ZoneOutlook> zones;
   for (const ZoneName& zone : etcd) zones.try_emplace(zone);
   for (const auto& [name, node] : roster.entries()) {
@@ -144,7 +151,7 @@ std::vector<ZoneOutlook> zone_outlooks(Time now, const Roster& roster, const Hea
                      survey.room(NodeRole::kStream, {"slots", "Stream slots"})};
     survey.add_shards(outlook.needs);
     outlook.needs.push_back(survey.directors());
-    outlook.needs.push_back(survey.etcd(etcd, etcd_answers));
+    outlook.needs.push_back(survey.etcd(etcd, etcd_answers, silent_in_etcd));
     outlooks.push_back(std::move(outlook));
   }
   return outlooks;

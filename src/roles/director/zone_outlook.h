@@ -37,6 +37,7 @@ std::string_view name_of(ZoneOutlook::Verdict verdict);
 
 // One for each zone, if there are several. `etcd` has each member's zone, or an empty name.
 std::vector<ZoneOutlook> zone_outlooks(Time now, const Roster& roster, const Health& health,
-                                       std::span<const ZoneName> etcd, bool etcd_answers);
+                                       std::span<const ZoneName> etcd, bool etcd_answers,
+                                       std::size_t silent_in_etcd = 0);
 
 }  // namespace convoy

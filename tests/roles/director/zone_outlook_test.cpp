@@ -84,6 +84,15 @@ TEST_F(ThreeZones, TheLastDirectorAndASilentEtcdAreNamed) {
   EXPECT_THAT(findings(), Contains("z0 Members of etcd: 2 needed, 0 left."));
 }
 
+TEST_F(ThreeZones, AMemberOfEtcdThatDoesNotAnswerIsNotCountedOn) {
+  plane.etcd.silent_members = {"etcd-2:2379"};
+  plane.world.run_for(8s);
+  const nlohmann::json zone = plane.get("status").at("zones").at(0);
+  EXPECT_EQ(zone.at("loss"), "unknown");
+  EXPECT_EQ(zone.at("needs").back().at("finding"),
+            "Members of etcd: 2 needed, 1 known to be left, as some do not answer.");
+}
+
 TEST(ZoneOutlook, AMemberOfEtcdIsNotCountedOnWhereAllNodesAreDown) {
   ControlPlane plane(3, 3, 3, 1, /*zones=*/3);
   plane.settle();
