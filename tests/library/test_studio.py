@@ -603,12 +603,14 @@ class InAFolder(unittest.TestCase):
         (self.folder / "slow.mp4").write_bytes(self.video)
         theirs = self.cluster.run("ingest", self.folder / "slow.mp4", "--course", "slow").stdout.strip()
         lecture = self.lecture()
-        slow = "[Script Info]\n[Events]\nDialogue: 0,0:00:00.00,0:00:01.00,Default,,0,0,0,," + "a " * 1_800_000
+        slow = "Scenarist_SCC V1.0\n\n" + "00:00:01:00\t9420 9470 c1c2 942f\n" * 120_000
         with socket.create_connection(("127.0.0.1", self.studio.port)) as connection:
             connection.sendall(f"PUT /v1/studio/lectures/{theirs}/captions?course=slow&language=en&revision=0 HTTP/1.1\r\n"
                                f"Authorization: Bearer {other}\r\nContent-Length: {len(slow)}\r\n\r\n{slow}".encode())
             children = ["pgrep", "--parent", str(self.studio.pid), "--full", "captions"]
-            wait_until("its conversion", lambda: subprocess.run(children, capture_output=True).stdout)
+            child = int(wait_until("its conversion", lambda: subprocess.run(children, capture_output=True).stdout).split()[0])
+            os.kill(child, signal.SIGSTOP)
+            self.addCleanup(subprocess.run, ["kill", "-CONT", str(child)])
             self.assertEqual(self.ask("PUT", f"/v1/studio/lectures/{lecture}/captions?course={self.course}&language=en", CUES).status, 200)
             self.assertEqual(self.edit(lecture, {"trim": {"first": 50, "end": 200}}).status, 200)
             with self.assertRaises(BlockingIOError):

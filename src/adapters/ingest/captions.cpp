@@ -2,30 +2,29 @@
 
 #include <fmt/format.h>
 
-#include <array>
 #include <boost/algorithm/string.hpp>
 #include <boost/regex.hpp>
 #include <cmath>
 #include <random>
-#include <span>
 
+#include "adapters/ingest/caption_formats.h"
+#include "adapters/ingest/caption_markup.h"
 #include "adapters/ingest/character_reference.h"
 #include "adapters/ingest/closed_captions.h"
+#include "adapters/ingest/cue_parts.h"
 #include "adapters/ingest/text.h"
 #include "adapters/ingest/timed_text.h"
 #include "adapters/ingest/ttml.h"
 #include "base/core/file.h"
 
-// FFmpeg reads WebVTT, SubRip and SubViewer too, but stops without a word at the first cue that it
-// does not like, takes ".5" for 5 ms, and drops lines. So they are read here.
+// FFmpeg reads caption files too, but stops or goes on without a word at a cue that it does not
+// like, takes ".5" for 5 or 50 ms, and drops lines. So they are read here.
 
 namespace convoy::media {
 namespace {
 
 namespace fs = std::filesystem;
 using boost::regex;
-
-constexpr const char* kOtherFormats = "ass,sami,lrc,stl,mpl2,realtext";
 
 const std::string kTime = R"((?:(\d{1,3}):)?(\d{1,3}):(\d{1,2})(?:[.,](\d{1,9}))?)";
 const std::string kPlaceAndWords =
@@ -63,16 +62,12 @@ const regex kMarkupOrSign(
     R"(((?:</?(?:b|i|u|c|v|lang|ruby|rt)(?:\.[\w.-]+)?|<(?:v|lang)(?:\.[\w.-]+)? [^<>]+)(?<!--)>)"
     R"(|<\d[\d:]+\.\d{3}>|&(?:#\d+|#[xX][0-9A-Fa-f]+);)|(&[A-Za-z0-9]+;)|(</?[BIU]>)|[<>&])");
 
-[[noreturn]] void fail(std::size_t line, std::string_view problem) {
-  throw std::runtime_error(fmt::format("line {}: {}", line + 1, problem));
-}
-
 std::int64_t milliseconds(const boost::smatch& parts, int first, std::size_t line) {
   const auto part = [&](int at) {
     return parts[first + at].matched ? std::stol(parts[first + at]) : 0;
   };
   if (part(2) > 59 || (parts[first].matched && part(1) > 59)) {
-    fail(line, "a time has more than 59 minutes or seconds");
+    refuse_line(line, "a time has more than 59 minutes or seconds");
   }
   return ((part(0) * 60 + part(1)) * 60 + part(2)) * 1000 +
          std::lround(std::stod("0." + parts[first + 3].str()) * 1000);
@@ -153,8 +148,10 @@ Habits habits_of(const std::vector<std::string>& lines) {
   return habits;
 }
 
-bool opens_remark(const std::string& line, const Cues& cues, const Habits& habits) {
+bool opens_remark(const std::string& line, const Cues& cues, const Habits& habits,
+                  bool after_spaces) {
   if (line.starts_with("WEBVTT")) return true;
+  if (after_spaces && !cues.empty()) return false;
   const bool text_is_due = habits.double_spaced && !cues.empty() && cues.back().text.empty();
   return !habits.subrip && !text_is_due && boost::regex_match(line, kRemark);
 }
@@ -186,30 +183,6 @@ Cues with_text_in_order(Cues cues) {
   return cues;
 }
 
-// FFmpeg's readers take these signs for markup, and its decoders give ASS, which has no way to tell
-// them from its orders. So they pass through as code points that no text has.
-constexpr std::array<std::pair<const char*, const char*>, 5> kStandIns{
-    {{"\\", "\uFDD0"}, {"{", "\uFDD1"}, {"}", "\uFDD2"}, {"[", "\uFDD3"}, {"<", "\uFDD4"}}};
-
-std::string with_stand_ins(std::string text) {
-  const auto has = [&](const char* pattern) { return boost::regex_search(text, regex(pattern)); };
-  const auto replace = [&](const char* pattern, const char* by) {
-    text = boost::regex_replace(text, regex(pattern), by);
-  };
-  // ASS and MPL2, in which some of those signs are orders.
-  if (has(R"(\[Script Info\]|^\[\d+\]\[\d*\])")) return text;
-  for (const auto& [sign, stand_in] : std::span(kStandIns).first(3)) {
-    boost::replace_all(text, sign, stand_in);
-  }
-  replace("<(?![A-Za-z/!?])|<(?=[^<>!]*<)", "\uFDD4");
-  // In SAMI, this clears the screen whatever follows it.
-  replace(R"(>\s*(?:&nbsp;\s*)++(?=[^<]|<(?i:[biu]>|font)))", ">");
-  if (!has(R"(^\[\d+:\d+[.\d]*\])")) return text;
-  // LRC, in which a line lasts until the next.
-  replace(R"((?<=\])\[(?!\d+:\d+[.\d]*\]))", "\uFDD3");
-  return text + "\n[1440:00.00]\n";
-}
-
 // For cues whose text has not come through parse_captions.
 Cues made_strict(Cues cues) {
   for (Cue& cue : cues) {
@@ -232,8 +205,10 @@ std::string time_text(std::int64_t ms) {
 Cues parse_captions(const std::string& text) {
   std::vector<std::string> lines;
   boost::split(lines, text, boost::is_any_of("\n"));
+  std::vector<bool> after_spaces{false};  // To a browser, a line of them does not end a cue.
   for (std::string& line : lines) {
     boost::erase_all(line, "\xEF\xBB\xBF");  // Left where files were joined.
+    after_spaces.push_back(!line.empty() && boost::all(line, boost::is_space()));
     boost::trim(line);
   }
   const Habits habits = habits_of(lines);
@@ -254,18 +229,19 @@ Cues parse_captions(const std::string& text) {
       in_exact_cue = parts[4].matched;
       cues.push_back(
           {milliseconds(parts, 1, at), milliseconds(parts, 5, at), as_cue_text(parts[9])});
-      if (cues.back().end_ms < cues.back().begin_ms) fail(at, "the cue ends before it begins");
-    } else if (in_remark || (opens_block && opens_remark(line, cues, habits))) {
+      if (cues.back().end_ms < cues.back().begin_ms) refuse_line(at, kEndsBeforeItBegins);
+    } else if (in_remark || (opens_block && opens_remark(line, cues, habits, after_spaces[at]))) {
       in_remark = true;
       if (boost::regex_match(line, kMeantAsTiming) && cues.empty() && !opens_block) {
-        fail(at, "write a cue's times as 00:01:02.500 --> 00:01:04.000");
+        refuse_line(at, "write a cue's times as 00:01:02.500 --> 00:01:04.000");
       }
     } else if (!words && boost::regex_match(line, kMeantAsTiming)) {
-      fail(at, "write a cue's times as 00:01:02.500 --> 00:01:04.000");
+      refuse_line(at, "write a cue's times as 00:01:02.500 --> 00:01:04.000");
     } else if (words && !cues.back().text.empty() && may_open_a_cue(lines, at)) {
-      fail(at,
-           "this may be a cue's times or its words; write times as 00:01:02.000, or put a word "
-           "before them");
+      refuse_line(
+          at,
+          "this may be a cue's times or its words; write times as 00:01:02.000, or put a word "
+          "before them");
     } else if (!cues.empty() && !names_a_cue(lines, at, cues, habits)) {
       std::string shown = as_cue_text(line);
       if (habits.subviewer) shown = boost::regex_replace(shown, kLineBreaks, "\n");
@@ -290,8 +266,9 @@ Cues convert_captions(Arguments arguments, const fs::path& scratch, const std::s
   std::string text = read_text(output, kMaxCaptionBytes);
   // ASS's hard space, which FFmpeg leaves as it is.
   if (!copied) boost::replace_all(text, "\\h", " ");
-  for (const auto& [sign, stand_in] : kStandIns) boost::replace_all(text, stand_in, sign);
-  // A last cue that has no end, as in SAMI, gets one after over a thousand hours.
+  // A track has no remarks, and its cues may hold empty lines.
+  text = boost::regex_replace(text, regex(R"(\n\n(?=NOTE|STYLE|REGION))"), "\n");
+  // A last cue that has no end gets one after over a thousand hours.
   Cues cues = parse_captions(boost::regex_replace(text, regex(R"(--> \d{4,}:)"), "--> 48:"));
   for (Cue& cue : cues) {
     cue.begin_ms = std::max(cue.begin_ms, kDayMs) - kDayMs;
@@ -305,22 +282,14 @@ Cues read_captions(const fs::path& file, const fs::path& scratch, Warnings& warn
   if (boost::all(text, boost::is_space())) throw std::runtime_error("it is empty");
   if (is_ttml(text)) return made_strict(parse_ttml(text, warnings));
   if (is_scc(text)) return read_scc(text, scratch, warnings);
+  if (auto cues = parse_caption_markup(text, warnings)) return made_strict(*std::move(cues));
   // The others have no line that begins with a time and goes on with an arrow or a comma alone.
   static const regex read_here(
       R"(^\h*(?:WEBVTT|[\d:.,]+[:.,]\d+\h*(?:(?:-|–|—)+ ?>|→)\h*\d|[\d:]+\.\d+\h*,\h*\d+:))");
-  static const regex markup(R"(\A\s*<(?i:sami|window))");
-  if (boost::regex_search(text, read_here) && !boost::regex_search(text, markup)) {
-    return parse_captions(text);
-  }
-  write_file(scratch / "captions.txt", with_stand_ins(text));
-  try {
-    return convert_captions(input_arguments(scratch / "captions.txt", kOtherFormats), scratch);
-  } catch (const std::runtime_error& error) {
-    rethrow_if_disks(error);
-    if (boost::contains(text, "-->") && !boost::contains(text, "<!--")) return parse_captions(text);
-    throw std::runtime_error(
-        "it is not WebVTT, SubRip, SBV, TTML or another caption format that FFmpeg reads");
-  }
+  if (boost::regex_search(text, read_here)) return parse_captions(text);
+  if (auto cues = parse_other_formats(text, warnings)) return made_strict(*std::move(cues));
+  if (boost::contains(text, "-->") && !boost::contains(text, "<!--")) return parse_captions(text);
+  throw std::runtime_error("it is not WebVTT, SubRip, SBV, TTML or another known caption format");
 }
 
 Cues extract_captions(const Source& source, const Track& track, const fs::path& scratch,

@@ -22,8 +22,7 @@ using Cues = std::vector<Cue>;
 // no cue's text: otherwise it throws, naming the line.
 Cues parse_captions(const std::string& text);
 
-// Reads those and TTML, and through FFmpeg the other usual formats. `scratch` is a folder to work
-// in.
+// Reads those and the other usual formats. `scratch` is a folder to work in.
 Cues read_captions(const std::filesystem::path& file, const std::filesystem::path& scratch,
                    Warnings& warnings);
 // Of the one stream that these arguments of FFmpeg's open and choose.
