@@ -12,7 +12,8 @@ export function exactTime(frame: number): string {
 
 export function readTime(text: string): number {
   const frame = parseTime(text.trim().replace(",", "."));
-  if (frame === undefined) throw new Refusal("bad_time", text);
+  // "45.30" may mean minutes and seconds.
+  if (frame === undefined || /^\s*\d+[.,]\d\d\s*$/.test(text)) throw new Refusal("bad_time", text);
   return frame;
 }
 

@@ -172,6 +172,13 @@ export class Client {
     const key = `${seen.id} ${language}`;
     const versionIn = (lecture: Lecture): string | undefined =>
       lecture.caption_versions?.[language];
+    // Chromium sends no file that has changed since it was chosen, and does not say why.
+    await file
+      ?.slice(0, 1)
+      .arrayBuffer()
+      .catch(() => {
+        throw new Refusal("file_changed");
+      });
     const now = await this.latest(seen);
     const untouched =
       versionIn(now) === versionIn(seen) ||

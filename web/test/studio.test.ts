@@ -10,6 +10,7 @@ test("chapters read back from their text to the frame", () => {
     title: n % 2 ? `${n}:00 é` : "",
   }));
   assert.deepEqual(readChapters(`\n${writeChapters(chapters)}\n\n`), chapters);
+  assert.throws(() => readChapters("1.30 One"), { code: "bad_time", detail: "1.30" });
   assert.throws(() => readChapters("0:10 One\nTwo"), { code: "bad_time", detail: "Two" });
 });
 
@@ -43,6 +44,19 @@ test("a proxy that leaves a request unanswered is asked once more", async (t) =>
   );
   const client = new Client(["data:,answer#"], "token", "C", "", new AbortController().signal);
   assert.equal(await client.ask("GET", "studio/course"), "answer");
+});
+
+test("a caption file that has changed since it was chosen is not blamed on the service", async (t) => {
+  const client = new Client(["http://studio"], "token", "C", "", new AbortController().signal);
+  const lecture = { id: 1, revision: "7" } as Lecture;
+  // Chromium neither reads nor sends such a file.
+  t.mock.method(Blob.prototype, "arrayBuffer", () => Promise.reject(new Error("NotReadable")));
+  t.mock.method(globalThis, "fetch", (_: string, { body }: RequestInit) =>
+    body ? Promise.reject(new TypeError()) : Promise.resolve(Response.json(lecture)),
+  );
+  await assert.rejects(client.changeCaptions(lecture, "en", new File(["words"], "a.srt")), {
+    code: "file_changed",
+  });
 });
 
 test("after a colleague's change to a track, a change of it names the revision that was seen", async (t) => {
