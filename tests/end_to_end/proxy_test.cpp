@@ -288,6 +288,8 @@ TEST_P(Proxy, EdgesThatAreListedAndNotStartedCostNobodyAPage) {
   stop_proxy();
   start_proxy("/edges/edge-1/");
   for (int page = 0; page < 20; ++page) EXPECT_EQ(get("/").status, 200);
+  // Any edge that is reached refuses this link.
+  for (int copy = 0; copy < 20; ++copy) EXPECT_LT(get("/v1/copies/none").status, 500);
 }
 
 TEST_P(Proxy, StatusNamesAnEdgeThatItDoesNotListAndItsOwnDeath) {

@@ -85,7 +85,7 @@ http {{
       proxy_pass {scheme}://convoy_copies/v1/copies/;
       proxy_read_timeout 30s;
       proxy_next_upstream error timeout http_503;
-      proxy_next_upstream_tries 3;
+      proxy_next_upstream_tries {tries};
     }}
     location {prefix}/ {{
       proxy_pass {scheme}://convoy_any_edge/;
