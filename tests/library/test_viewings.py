@@ -250,6 +250,13 @@ class InAFolder(unittest.TestCase):
         self.cluster.run("positions", "backup", str(self.folder / "tuesday"))
         fails_with("one of its stores is gone")
 
+    def test_no_command_passes_over_the_summaries_that_a_former_studio_has_left(self) -> None:
+        wait_until("a summary", lambda: self.viewings("first"))
+        self.cluster.config.write_text(self.cluster.config.read_text().replace('role = "studio"', 'role = "stream"'))
+        for command in (["positions", "export", "first"], ["positions", "erase", "first"], ["lectures", "restored"]):
+            told = self.cluster.run(*command, check=False)
+            self.assertTrue(told.returncode != 0 and "lists no studio" in told.stderr, told)
+
     def test_support_sees_who_had_no_frame_until_they_are_erased(self) -> None:
         watching = self.replay([(0, "ada", "play", 0)], 300)
         self.addCleanup(watching.kill)

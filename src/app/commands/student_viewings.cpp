@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <ctime>
+#include <mutex>
 
 #include "adapters/auth/sign_in.h"
+#include "adapters/media/media_folder.h"
+#include "adapters/uploads/objects.h"
 #include "app/commands/erased_viewers.h"
 #include "app/commands/ledger_file.h"
 #include "app/commands/ledger_notes.h"
@@ -96,9 +99,33 @@ Json describe(const Viewing& viewing, const viewings::Answer::Lecture& lecture) 
           {"refusals", viewing.refusals}};
 }
 
+// A studio that has since been taken out of the settings may have left some.
+void require_no_viewings(const Config::Library& library) {
+  if (library.folder.empty()) return;
+  if (!std::filesystem::exists(library.bucket.empty() ? library.folder / "lectures"
+                                                      : library.bucket_key)) {
+    static std::once_flag told;
+    std::call_once(told, [] {
+      fmt::print(stderr,
+                 "The library cannot be read here. If it has ever had a studio, list one, and run "
+                 "this again.\n");
+    });
+    return;
+  }
+  const media::MediaFolder folder(library.folder);
+  const auto objects = uploads::open_objects(library, folder);
+  if (objects->names(uploads::kFigures).empty() && objects->names(uploads::kViewings).empty())
+    return;
+  throw std::runtime_error(
+      "the config lists no studio, but the library has what one kept. Add a studio, or delete "
+      "`viewings/` and `figures/` there");
+}
+
 viewings::Answer ask(const Config& config, const viewings::Question& question) {
   StudioLink studios(config);
-  return studios.has_studio() ? studios.ask(question, kPatience) : viewings::Answer();
+  if (studios.has_studio()) return studios.ask(question, kPatience);
+  require_no_viewings(config.library);
+  return {};
 }
 
 }  // namespace
@@ -137,7 +164,10 @@ void erase_viewings(const Config& config, const std::string& issuer, const Stude
 }
 
 std::string erase_viewings_again(const Config& config, WallTime backup_made) {
-  if (!StudioLink(config).has_studio()) return {};
+  if (!StudioLink(config).has_studio()) {
+    require_no_viewings(config.library);
+    return {};
+  }
   const std::filesystem::path path = store::ledger_path(config);
   const ErasedViewers erased = read_erased_viewers(path);
   if (!erased.names.empty()) {

@@ -7,7 +7,8 @@
 #include "roles/store/ledger.h"
 
 // The summaries of one student's viewings, which studios keep. `issuer` is the one on the command
-// line, if any. Each throws std::runtime_error if the config has studios, and none can answer.
+// line, if any. Each throws std::runtime_error if no studio can answer, unless the config lists
+// none and the library has nothing that one kept.
 
 namespace convoy {
 

@@ -118,6 +118,14 @@ bool is_erased(const Row& row, const Erasures& erasures) {
          (began_for_studio(row) <= found->second.time + 1 || found->second.rows.contains(row.id()));
 }
 
+// Before the scrubbing, so that it covers what is on its way or being filed.
+void note_erasure(const Objects& objects, std::uint64_t student, const Erasure& erasure) {
+  const std::string note = fmt::format("{}{}.{}", kErased, erasure.time, student);
+  objects.put_if(note, "erased", std::nullopt);
+  for (const std::uint64_t row : erasure.rows)
+    objects.put_if(fmt::format("{}.{}", note, row), "erased", std::nullopt);
+}
+
 void scrub(const Objects& objects, const Erasures& erased, Failures& failures) {
   std::vector<std::string> folders{kBatches};
   for (const auto& [student, erasure] : erased) {
@@ -309,17 +317,23 @@ void ViewingArchive::erase(std::uint64_t student, std::int64_t now) const {
   for (const Row& row : stored_rows(objects_, student, failures)) {
     if (began_for_studio(row) > now) erasure.rows.insert(row.id());
   }
-  const std::string note = fmt::format("{}{}.{}", kErased, now, student);
-  objects_.put_if(note, "erased", std::nullopt);
-  for (const std::uint64_t row : erasure.rows)
-    objects_.put_if(fmt::format("{}.{}", note, row), "erased", std::nullopt);
+  note_erasure(objects_, student, erasure);
   scrub(objects_, {{student, erasure}}, failures);
   failures.throw_first();
   forget_earlier_versions();
 }
 
 void ViewingArchive::repeat(const Erasures& erased) const {
+  const Erasures noted = erasures();
+  std::vector<std::uint64_t> unnoted;
+  for (const auto& [student, erasure] : erased) {
+    if (!noted.contains(student) || noted.at(student).time < erasure.time)
+      unnoted.push_back(student);
+  }
   Failures failures(objects_);
+  media::in_parallel(unnoted.size(), [&](std::size_t at) {
+    failures.attempt(kErased, [&] { note_erasure(objects_, unnoted[at], erased.at(unnoted[at])); });
+  });
   scrub(objects_, erased, failures);
   failures.throw_first();
   forget_earlier_versions();

@@ -328,6 +328,16 @@ TEST_F(ViewingArchiveTest, AnErasureReachesWhatAMoveToABucketLeftInTheFolder) {
   EXPECT_FALSE(any_file_holds("edge of 1"));
 }
 
+TEST_F(ViewingArchiveTest, ARepeatedErasureAlsoCoversWhatEdgesSendLater) {
+  archive.repeat({{1, {.time = kNow + 5}}});
+  for (const int student : {1, 2}) receive(batch(student));
+  archive.file_batches(kNow + 9);
+  EXPECT_FALSE(any_file_holds("edge of 1"));
+  EXPECT_THAT(marks(), SizeIs(1));
+  receive(batch(1, "17", kNow + 9));
+  EXPECT_THAT(archive.rows_of(1), SizeIs(1));
+}
+
 TEST_F(ViewingArchiveTest, ErasuresAreRepeatedAfterACopy) {
   archive.erase(1, kNow);
   objects.put_if("viewings/01/500000", batch(1).SerializeAsString(), std::nullopt);
