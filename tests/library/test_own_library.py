@@ -415,6 +415,25 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.assertTrue(self.edit(hidden, {"release": "now"}).json["confirmed"])
         self.await_status(self.student, hidden, 200)
 
+    def test_a_restore_goes_to_its_end_with_no_director(self):
+        hidden, retitled = [self.lecture(), self.lecture()], self.lecture()
+        backup = self.back_up()
+        self.edit(retitled, {"title": "New"})
+        for lecture in hidden:
+            self.assertTrue(self.edit(lecture, {"release": "never"}).json["confirmed"])
+        self.put_back(backup)
+        nowhere = f"127.0.0.1:{free_ports(1)[0]}"
+        settings = self.cluster.folder / "undirected.toml"
+        text = re.sub(r"(?ms)^\[nodes\.director-.*?(?=^\[|\Z)", "", self.cluster.config.read_text())
+        settings.write_text(f'{text}\n[nodes.director-9]\nrole = "director"\nlisten = "{nowhere}"\nadmin_listen = "{nowhere}"\n')
+        command = [test_studio.CONVOY, "lectures", "restored", "--config", settings]
+        told = subprocess.run(command, env={**os.environ, **self.cluster.near}, capture_output=True, text=True)
+        self.assertEqual((told.returncode, told.stderr.count("now hidden")), (1, 2), told.stderr)
+        self.assertIn("Began a new generation", told.stderr)
+        self.await_status(self.student, retitled, 200)
+        for lecture in hidden:
+            self.await_status(self.student, lecture, 403)
+
     def test_a_restore_hides_a_lecture_that_was_brought_back_and_trimmed_since_the_backup(self):
         lecture = self.lecture()
         self.edit(lecture, {"removed": True})

@@ -295,7 +295,14 @@ class ListRun {
   void refuse_second_take(const IngestRequest& request) const {
     const std::string title = title_of(request);
     for (const auto& [id, lecture] : catalogue_->lectures) {
-      if (lecture->title != title || request.release.value_or(0) != lecture->release) continue;
+      if (lecture->title != title) continue;
+      // A teacher may have moved the release that the list gave.
+      const std::int64_t release = request.release.value_or(0);
+      const auto is_then = [&, &its = *lecture](const std::string& course) {
+        return its.listing_in(course).release == release;
+      };
+      if (release != lecture->release && std::ranges::none_of(other_courses(request, {}), is_then))
+        continue;
       const bool same_course =
           request.courses ? other_courses(request, *lecture).empty() : lecture->courses.empty();
       const auto listed = [&](const std::string& source) {

@@ -33,7 +33,10 @@ bool record_largest_frames(const Storage& storage, const Lecture& lecture) {
   }
   storage.change(lecture.id, Storage::Draft(storage), [&](Lecture& latest) {
     if (!latest.recording.same_as(measured)) throw std::runtime_error("it was replaced meanwhile");
-    latest.recording = measured;
+    for (std::size_t at = 0; at < measured.renditions.size(); ++at) {
+      latest.recording.renditions.at(at).largest_frame_bytes =
+          measured.renditions[at].largest_frame_bytes;
+    }
   });
   return true;
 }

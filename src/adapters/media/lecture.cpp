@@ -162,7 +162,7 @@ void Lecture::set_courses(std::vector<std::string> all) {
   }
   const std::int64_t inherited = of_left.value_or(listing_in(before.owning_course()).release);
   std::erase_if(listings, [&](const auto& entry) { return !in_course(entry.first); });
-  if (!in_course(owner)) owner.clear();
+  owner = in_course(before.owning_course()) ? before.owning_course() : "";
   if (courses.empty()) release = inherited;
   for (const std::string& course : courses) {
     if (!before.in_course(course) && inherited != release) own_listing(course).release = inherited;
@@ -213,7 +213,10 @@ void Lecture::follow(const Lecture& before, EditionNumber generation) {
       generation);
   const EditionNumber asked = lineage.empty() ? 0 : lineage.front();
   lineage = before.lineage.empty() ? std::vector{before.edition.number} : before.lineage;
-  if (asked > lineage.front()) lineage = {asked};
+  if (asked > lineage.front()) {
+    std::erase_if(lineage, [&](EditionNumber closing) { return closing <= asked; });
+    lineage.insert(lineage.begin(), asked);
+  }
   if (edition.closed == number) lineage.push_back(number);
   if (copies.file == before.copies.file) revision = number;
   edits.push_back(static_cast<std::uint32_t>(number));

@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 constexpr const char* kDescriptionFile = "lecture.json";
 constexpr const char* kGenerationFile = "generation";
 constexpr const char* kIdentityFile = "identity";
+// In a claim, until its lecture is published. A conversion may fail.
+constexpr const char* kUnusedMark = "unused";
 
 std::vector<LectureId> ids_in(const fs::path& folder) {
   std::vector<LectureId> ids;
@@ -56,6 +58,10 @@ std::string stamp_of(const fs::path& path) {
   if (::stat(path.c_str(), &status) != 0) return "";
   return fmt::format("{} {} {}.{}", status.st_ino, status.st_size, status.st_ctim.tv_sec,
                      status.st_ctim.tv_nsec);
+}
+
+fs::path unused_mark(const Storage& folder, LectureId id) {
+  return folder.local_folder() / "ids" / std::to_string(id) / kUnusedMark;
 }
 
 std::string numbered_draft(LectureId id) { return fmt::format("lecture-{}", id); }
@@ -129,7 +135,11 @@ Storage::Stamps MediaFolder::stamps() const {
   return stamps;
 }
 
-std::vector<LectureId> MediaFolder::claimed() const { return ids_in(local_folder() / "ids"); }
+std::vector<LectureId> MediaFolder::claimed() const {
+  std::vector<LectureId> ids = ids_in(local_folder() / "ids");
+  std::erase_if(ids, [this](LectureId id) { return fs::exists(unused_mark(*this, id)); });
+  return ids;
+}
 
 Storage::Removed MediaFolder::removed() const {
   Removed removed;
@@ -184,6 +194,7 @@ LectureId MediaFolder::publish(const Draft& draft, const Lecture& lecture) const
   fs::rename(whole, numbered);
   if (lecture.id != 0 && removal_of(id))
     throw std::runtime_error(fmt::format("lecture {} was removed meanwhile", id));
+  fs::remove(unused_mark(*this, id));
   fs::rename(numbered, path_of(id));
   make_durable(id, {local_folder() / "lectures", local_folder()});
   return id;
@@ -191,7 +202,7 @@ LectureId MediaFolder::publish(const Draft& draft, const Lecture& lecture) const
 
 LectureId MediaFolder::highest_id() const {
   LectureId id = kFirstIngestedLecture - 1;
-  for (const auto& taken : {claimed(), list()}) {
+  for (const auto& taken : {ids_in(local_folder() / "ids"), list()}) {
     if (!taken.empty()) id = std::max(id, taken.back());
   }
   // Some ways of copying leave out empty folders, which claims are.
@@ -207,6 +218,7 @@ LectureId MediaFolder::claim_id() const {
   const fs::path claims = local_folder() / "ids";
   LectureId id = std::max(highest_id(), taken) + 1;
   while (!fs::create_directory(claims / std::to_string(id))) ++id;
+  write_file(unused_mark(*this, id), "");
   sync_to_disk(claims);
   tell_taken(id);
   return id;
@@ -305,6 +317,7 @@ void MediaFolder::write_generation(EditionNumber number, LectureId taken) const 
   name_if_new();
   if (taken > highest_id()) {
     fs::create_directories(local_folder() / "ids" / std::to_string(taken));
+    write_file(unused_mark(*this, taken), "");
     sync_to_disk(local_folder() / "ids");
   }
   write_if(*this, local_folder() / kGenerationFile, text_of(number),

@@ -49,7 +49,7 @@ class ClosingKeeper {
 
   // Before the generation begins, so an edge that confirms it has heard these too. Nodes refuse any
   // lecture that a lagging or failed read hides from this, until it is run again. False if it knows
-  // that it may have missed one.
+  // that it may have missed one, or could not announce one.
   bool keep_closings(EditionNumber generation) {
     std::set<LectureId> kept;
     const auto keep = [&](LectureId id) {
@@ -63,7 +63,7 @@ class ClosingKeeper {
     for (const auto& [id, number] : known_.removals) keep(id);
     if (std::ranges::all_of(known_.closings,
                             [&](const auto& closing) { return kept.contains(closing.first); })) {
-      return true;
+      return announced_all_;
     }
     CatalogueScanner scanner(storage_);
     scanner.learn({.closings = known_.closings});
@@ -82,7 +82,7 @@ class ClosingKeeper {
                  "backup, until you run this again.\n",
                  *catalogue->trouble);
     }
-    return !catalogue->trouble;
+    return !catalogue->trouble && announced_all_;
   }
 
   // Once the generation has begun. Nodes then forget deletions, and a later restore needs those
@@ -119,14 +119,24 @@ class ClosingKeeper {
                "Lecture {}, {:?}, was closed to some students after the backup. It is now hidden "
                "from all, until it is released again.\n",
                id, lecture->title);
-    if (hidden.closed == hidden.number) announce_closing(cluster_, id, hidden);
+    if (hidden.closed == hidden.number) announce(id, hidden);
     return true;
+  }
+
+  // Nodes also read it in the library, so the work goes on.
+  void announce(LectureId id, const Edition& hidden) try {
+    if (announced_all_) announce_closing(cluster_, id, hidden);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "The director could not pass on which lectures are hidden: {}\n",
+               error.what());
+    announced_all_ = false;
   }
 
   const Storage& storage_;
   const Config& cluster_;
   const Editions& known_;
   std::set<LectureId> still_deleted_;
+  bool announced_all_ = true;
 };
 
 // It would pass for another library, whose adoption makes the cluster drop every closing.

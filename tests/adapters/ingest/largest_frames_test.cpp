@@ -1,5 +1,6 @@
 #include "adapters/media/largest_frames.h"
 
+#include "adapters/ingest/extras.h"
 #include "adapters/ingest/fixture.h"
 
 namespace convoy::media {
@@ -39,6 +40,17 @@ TEST_F(OlderSlide, IsNotMeasuredIfItIsDamagedAndMeasuringUndoesNoEdit) {
   amend(folder, older.id, {.title = "Edited"});
   EXPECT_TRUE(record_largest_frames(folder, older));
   EXPECT_EQ(folder.describe(older.id).title, "Edited");
+}
+
+TEST_F(OlderSlide, KeepsTheExtrasThatItGetsWhileItIsMeasured) {
+  const Lecture bare = folder.change(older.id, Storage::Draft(folder), [](Lecture& lecture) {
+    lecture.recording.thumbnails_file.clear();
+  });
+  ASSERT_TRUE(add_extras(folder, bare));
+  const std::set<std::string> files = folder.describe(older.id).files();
+  EXPECT_TRUE(record_largest_frames(folder, bare));
+  EXPECT_EQ(folder.describe(older.id).files(), files);
+  EXPECT_FALSE(folder.describe(older.id).recording.standard().unmeasured());
 }
 
 }  // namespace

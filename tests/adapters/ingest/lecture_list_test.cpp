@@ -148,6 +148,16 @@ TEST_F(LectureListTest, NoRunBringsBackWhatWasRemovedOrReplaced) {
   }
 }
 
+TEST_F(LectureListTest, AnEditedFileMakesNoTwinInACourseWithItsOwnRelease) {
+  record("one.wav", 300);
+  const std::string later = "file,title,course,release\none.wav,One,B,2099-09-08T10:00Z\n";
+  run("file,title,course,release\none.wav,One,A,2099-09-01T10:00Z\n");
+  EXPECT_EQ(run(later), Kinds{Kind::kShared});
+  record("one.wav", 500);
+  EXPECT_EQ(run(later), Kinds{Kind::kFailed});
+  EXPECT_THAT(error, HasSubstr("convoy lectures replace 100000"));
+}
+
 TEST_F(LectureListTest, ARecordingJoinsEachRowsCourseButOpensInNoneTooSoon) {
   record("a.wav", 300);
   const std::string list = "file,course,release\na.wav,21,\na.wav,22,\na.wav,23,2999-01-01T00:00Z";

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <future>
 
+#include "adapters/media/catalogue.h"
 #include "adapters/media/scratch.h"
 #include "adapters/media/syncs.h"
 
@@ -146,6 +147,38 @@ TEST_F(MediaFolderTest, ATeachersDecisionIsKeptInAFormatThatRelease040Refuses) {
     EXPECT_THAT(encode(lecture), HasSubstr("\"format\": 3"));
     EXPECT_EQ(encode(decode_lecture(plain.id, encode(lecture))), encode(lecture));
   }
+}
+
+TEST_F(MediaFolderTest, AnOwnerThatStaysAmongTheCoursesStaysTheOwner) {
+  Lecture lecture{.courses = {"A"}};
+  lecture.set_courses({"B", "A"});
+  EXPECT_EQ(lecture.owning_course(), "A");
+  lecture.set_courses({"C", "B"});
+  lecture.set_courses({"A", "B", "C"});
+  EXPECT_EQ(lecture.owning_course(), "C");
+}
+
+// As when two runs of `lectures restored` hide it, and the other's generation began earlier.
+TEST_F(MediaFolderTest, ALineageThatBeginsAnewKeepsItsLaterClosings) {
+  const LectureId id = publish(1);
+  const EditionNumber generation = number_after(folder.describe(id).edition.number);
+  const Storage::Draft draft(folder);
+  const Lecture hidden = folder.change(id, draft, [&](Lecture& lecture) {
+    lecture.edition.number = generation;
+    lecture.set_release(kUnscheduled);
+  });
+  const Lecture anew =
+      folder.change(id, draft, [&](Lecture& lecture) { lecture.lineage = {generation}; });
+  EXPECT_FALSE(anew.lacks(hidden.edition.closed));
+}
+
+TEST_F(MediaFolderTest, OnlyAnIdThatHasHadALectureShowsThatTheLecturesAreNotMounted) {
+  const LectureId failed = folder.claim_id();
+  EXPECT_TRUE(CatalogueScanner(folder).scan()->listed);
+  EXPECT_GT(publish(1), failed);
+  fs::rename(folder.local_folder() / "lectures", scratch / "unmounted");
+  fs::create_directory(folder.local_folder() / "lectures");
+  EXPECT_FALSE(CatalogueScanner(folder).scan()->listed);
 }
 
 TEST_F(MediaFolderTest, NoFlippedByteYieldsAWrongFrame) {
