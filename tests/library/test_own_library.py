@@ -416,11 +416,12 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.await_status(self.student, hidden, 200)
 
     def test_a_restore_goes_to_its_end_with_no_director(self):
-        hidden, retitled = [self.lecture(), self.lecture()], self.lecture()
+        *hidden, retitled = [self.ingest() for _ in range(3)]
+        self.await_status(self.student, retitled, 200)
         backup = self.back_up()
-        self.edit(retitled, {"title": "New"})
+        self.cluster.run("lectures", "edit", retitled, "--title", "New")
         for lecture in hidden:
-            self.assertTrue(self.edit(lecture, {"release": "never"}).json["confirmed"])
+            self.cluster.run("lectures", "edit", lecture, "--release", LATER)
         self.put_back(backup)
         nowhere = f"127.0.0.1:{free_ports(1)[0]}"
         settings = self.cluster.folder / "undirected.toml"
@@ -514,13 +515,22 @@ class InAFolder(type("WithAStudio", test_studio.InAFolder.__bases__, STUDIO_HELP
         self.edit(lecture, {"removed": True})
         self.assertIn("has removed it", self.cluster.run("lectures", "replace", lecture, self.folder / "recording", check=False).stderr)
 
+    def test_an_original_is_written_whole_and_passes_for_no_later_recording(self):
+        lecture, file = self.lecture(), self.folder / f"{self.course}.original"
+        command = [test_studio.CONVOY, "lectures", "original", str(lecture), file, "--config", self.cluster.config]
+        cut_short = subprocess.run(["prlimit", "--fsize=1000", "--core=0", *command], env={**os.environ, **self.cluster.near}, capture_output=True)
+        self.assertEqual((cut_short.returncode != 0, file.exists()), (True, False))
+        subprocess.run([*"ffmpeg -v error -y -f lavfi -i sine=d=1".split(), self.folder / "later.wav"], check=True)
+        self.cluster.run("lectures", "replace", lecture, self.folder / "later.wav")
+        self.assertIn("replaced since", self.cluster.run("lectures", "original", lecture, file).stderr)
+
     def test_an_original_is_on_the_disk_when_the_command_ends(self):
         if subprocess.run(["strace", "true"], capture_output=True).returncode != 0:
             self.skipTest("this user may not trace a program")
         file, trace = self.folder.resolve() / "saved", self.folder / "trace"
         command = [test_studio.CONVOY, "lectures", "original", str(self.lecture()), file, "--config", self.cluster.config]
         subprocess.run(["strace", "-y", "-e", "trace=fsync", "-o", trace, *command], check=True, capture_output=True)
-        self.assertEqual([f"<{each}>)" in trace.read_text() for each in (file, file.parent)], [True, True])
+        self.assertRegex(trace.read_text(), rf"(?s)<{re.escape(str(file))}\.\w+\.part/[\w.]+>\).*<{re.escape(str(file.parent))}>\)")
 
     def test_no_change_of_courses_opens_what_a_teacher_has_hidden(self):
         lecture = self.ingest()

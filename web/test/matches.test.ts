@@ -13,6 +13,11 @@ test("the transcript's filter takes words as an edge's search does", () => {
   for (const query of ["valued", "ohm volt"]) assert.deepEqual(found(query, text), [], query);
 });
 
+test("what people type for an apostrophe is one", () => {
+  const texts = ["O‘Brien", "O´Brien", "O`Brien", "OʼBrien"];
+  assert.deepEqual(found("O'Brien", ...texts), texts);
+});
+
 test("it finds words that are within five cues", () => {
   assert.deepEqual(found("a b", "a 1", "a 2", "-", "-", "-", "b 3", "b 4"), ["a 2", "b 3"]);
   assert.deepEqual(found("a b", "a", "-", "-", "-", "-", "b"), []);

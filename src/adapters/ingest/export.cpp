@@ -51,24 +51,34 @@ void check_exported(const Lecture& lecture, const fs::path& file) {
   }
 }
 
-void export_mp4(const Storage& storage, LectureId id, const fs::path& file) {
+void write_new_file(const fs::path& file, const std::function<void(const fs::path&)>& write) {
   require_new(file);
-  const Lecture lecture = storage.describe(id);
   const fs::path folder = fmt::format("{}.{:08x}.part", file.string(), std::random_device()());
   fs::create_directory(folder);
   try {
     const fs::path whole = folder / "whole.mp4";
-    write_mp4(storage, lecture, whole);
-    File(whole, O_RDONLY).sync();
-    check_exported(lecture, whole);  // The operator may remove the lecture next.
+    write(whole);
+    File(whole, O_RDONLY).sync();  // The operator may remove the lecture next.
     require_new(file);
     fs::rename(whole, file);
     File(fs::absolute(file).parent_path(), O_RDONLY).sync();
-  } catch (const std::exception& error) {
+  } catch (const std::exception&) {
     fs::remove_all(folder);
-    throw std::runtime_error(fmt::format("cannot export lecture {}: {}", id, error.what()));
+    throw;
   }
   fs::remove_all(folder);
+}
+
+void export_mp4(const Storage& storage, LectureId id, const fs::path& file) {
+  const Lecture lecture = storage.describe(id);
+  try {
+    write_new_file(file, [&](const fs::path& whole) {
+      write_mp4(storage, lecture, whole);
+      check_exported(lecture, whole);
+    });
+  } catch (const std::exception& error) {
+    throw std::runtime_error(fmt::format("cannot export lecture {}: {}", id, error.what()));
+  }
 }
 
 }  // namespace convoy::media

@@ -4,6 +4,11 @@
 
 namespace convoy::media {
 
+// `write` gets a path in a folder of its own. The file has its name only once it is whole and on
+// the disk. Throws if it exists.
+void write_new_file(const std::filesystem::path& file,
+                    const std::function<void(const std::filesystem::path&)>& write);
+
 // Writes the lecture's largest picture as it is stored, its sound as AAC, its chapters, and a
 // subtitle track for each language. The file is on the disk when it returns. Throws if the file
 // exists or a frame is damaged, and then leaves nothing.

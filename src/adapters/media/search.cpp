@@ -11,7 +11,8 @@ namespace {
 // Only the marks that people leave out when they type: in Indic scripts and kana, marks are
 // letters. Latin-ASCII turns ł, ø, ı and the like into what a keyboard without them gives.
 constexpr const char16_t* kRules =
-    u"::NFKD; ::[[\\u0300-\\u036F][[[:Hebr:][\\u0610-\\u065F\\u0670]]&[:Mn:]]\\u0640[:Cf:]'’"
+    u"[’‘´\\u0060ʼ] > ;"
+    u"::NFKD; ::[[\\u0300-\\u036F][[[:Hebr:][\\u0610-\\u065F\\u0670]]&[:Mn:]]\\u0640[:Cf:]'"
     u"[:Variation_Selector:]] Remove;"
     u"::[:Latin:] Latin-ASCII; [[:P:]-[#]] > ' '; [:White_Space:] > ' '; ::NFC;";
 

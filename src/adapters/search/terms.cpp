@@ -64,8 +64,8 @@ icu::UnicodeString marked_form(std::string_view words) {
   icu::UnicodeString marked;
   for (int at = 0; at < text.length(); at = text.moveIndex32(at, 1)) {
     const UChar32 letter = text.char32At(at);
-    const bool is_mark =
-        letter == kJoiner || (u_ispunct(letter) && letter != u'\'' && letter != u'’');
+    const bool is_mark = letter == kJoiner ||
+                         (u_ispunct(letter) && letter != u'\'' && letter != u'’' && letter != u'‘');
     marked.append(!is_mark ? letter : UChar32{joins(text, at) ? kJoiner : kDivider});
   }
   std::string bytes;
@@ -102,7 +102,8 @@ std::vector<Unit> units_in(std::string_view words) {
 // With a space after each.
 std::string terms_in(const std::string& word) {
   std::string parts = word;
-  for (const char* apostrophe : {"'", "’"}) boost::replace_all(parts, apostrophe, " ");
+  for (const char* apostrophe : {"'", "’", "‘", "´", "`", "ʼ"})
+    boost::replace_all(parts, apostrophe, " ");
   if (parts != word) parts = word + ' ' + parts;
   std::string terms;
   for (const Unit& unit : units_in(parts)) {

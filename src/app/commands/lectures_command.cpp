@@ -114,17 +114,21 @@ void write_original(const Storage& storage, const std::optional<Config>& cluster
   const Lecture lecture = storage.describe(options.id);
   if (lecture.original.empty())
     throw std::runtime_error("only a lecture that was uploaded has its original here");
-  File whole(options.to, O_WRONLY | O_CREAT | O_EXCL);
-  uploads::Uploads(*objects_of(storage, cluster))
-      .for_each_part(lecture.original, [&](const std::string& /*key*/, std::string_view bytes) {
-        whole.append(bytes);
-      });
-  // The operator may remove the lecture next.
-  whole.sync();
-  File(std::filesystem::absolute(options.to).parent_path(), O_RDONLY).sync();
-  if (std::ranges::count(lecture.sources, Fingerprint::of(options.to).digest) == 0) {
+  write_new_file(options.to, [&](const std::filesystem::path& part) {
+    File whole(part, O_WRONLY | O_CREAT | O_EXCL);
+    uploads::Uploads(*objects_of(storage, cluster))
+        .for_each_part(lecture.original, [&](const std::string& /*key*/, std::string_view bytes) {
+          whole.append(bytes);
+        });
+  });
+  const std::string digest = Fingerprint::of(options.to).digest;
+  if (std::ranges::count(lecture.sources, digest) == 0) {
     throw std::runtime_error("the original is damaged; " + options.to + " has what is left of it");
   }
+  if (digest != lecture.sources.back())
+    spdlog::warn(
+        "the upload has been replaced since; `convoy lectures export` writes the present "
+        "recording");
   std::cerr << fmt::format("Wrote the original of lecture {} to {}.\n", options.id, options.to);
 }
 

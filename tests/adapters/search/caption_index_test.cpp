@@ -206,6 +206,13 @@ TEST_F(CaptionIndexTest, FindsExactlyTheAskedLecturesThatHaveTheWord) {
   }
 }
 
+TEST_F(CaptionIndexTest, WhatPeopleTypeForAnApostropheIsOne) {
+  const Lectures all{lecture(1, {"O‘Brien"}), lecture(2, {"O´Brien"}), lecture(3, {"O`Brien"}),
+                     lecture(4, {"OʼBrien"})};
+  for (const char* words : {"O'Brien", "obrien", "brien", "O´Brien"})
+    EXPECT_EQ(search(words, all).lectures.size(), 4) << words;
+}
+
 TEST_F(CaptionIndexTest, FindsWordsAtApostrophesAndAcrossRubyReadings) {
   const Lectures all{
       lecture(1, {"Ohm's law", "l’énergie", "<ruby>東<rt>とう</rt>京<rt.small>きょう</ruby>へ"})};

@@ -13,7 +13,8 @@ const PLAIN_LETTERS: Record<string, string> = {
   þ: "th",
   ς: "σ",
 };
-const LEFT_OUT = /[\u0300-\u036f]|(?=\p{Mn})[\u0590-\u065f]|\u0670|[\u0640\p{Cf}\p{VS}'’]/gu;
+const LEFT_OUT = /[\u0300-\u036f]|(?=\p{Mn})[\u0590-\u065f]|\u0670|[\u0640\p{Cf}\p{VS}']/gu;
+const APOSTROPHE = /['’‘´`ʼ]/gu;
 const UNSPACED_LETTER =
   /[\p{sc=Han}\p{sc=Hira}\p{sc=Kana}ー\p{sc=Thai}\p{sc=Laoo}\p{sc=Khmr}\p{sc=Mymr}]/u.source;
 const UNSPACED = new RegExp(`${UNSPACED_LETTER}+`, "gu");
@@ -27,6 +28,7 @@ const PUNCTUATION = /[^\p{L}\p{N}\p{M}\s]+/gu;
 /** Without case and accents. A run in a script with no spaces stands apart. */
 function formOf(text: string): string {
   const folded = text
+    .replace(APOSTROPHE, "")
     .normalize("NFKD")
     .replace(LEFT_OUT, "")
     .normalize("NFC")
@@ -72,7 +74,7 @@ export class Matches {
   /** The text, with each word that is found in a <mark>. */
   markedIn(text: string): (Node | string)[] {
     if (this.words.length === 0) return [text];
-    return text.split(/([\p{L}\p{N}\p{M}'’]+)/u).map((part) => {
+    return text.split(/([\p{L}\p{N}\p{M}'’‘´`]+)/u).map((part) => {
       if (this.foundIn(spokenIn(part)).length === 0) return part;
       return Object.assign(document.createElement("mark"), { textContent: part });
     });
