@@ -13,6 +13,7 @@ dpkg-deb --field "${packages[-1]}" Depends | grep -q librocksdb
 for role in stream edge store director studio; do
   grep -q "^ExecStart=/usr/bin/convoy $role " "lib/systemd/system/convoy-$role@.service"
 done
+grep -q '^Nice=-' lib/systemd/system/convoy-store@.service
 grep -q 'journal/.* in the source' usr/share/doc/convoy/scale.md
 grep -qF '](CHANGELOG.md)' usr/share/doc/convoy/operations.md
 grep -ohP '\]\((?!https?:)\K[^)#]+' usr/share/doc/convoy/*.md | sort -u |

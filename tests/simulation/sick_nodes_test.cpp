@@ -1,5 +1,7 @@
 // A node that stalls, crashes or has its packets held is named and left, and no healthy one is.
 
+#include <gtest/gtest-spi.h>
+
 #include <nlohmann/json.hpp>
 
 #include "roles/director/admin_api.h"
@@ -15,6 +17,18 @@ using ::testing::IsEmpty;
 constexpr Duration kOnset = 15s;
 constexpr Duration kEnd = 70s;
 
+// Those that the machine sends and receives, every 3 s from the onset, while its processes run.
+void hold_packets_of(Simulation& simulation, const Address& machine, Duration length) {
+  World& world = simulation.world();
+  for (Duration from = kOnset; from < kEnd - 5s; from += 3s) {
+    simulation.at(from, [&world, machine] { world.isolate(machine); });
+    simulation.at(from + length, [&world, machine] {
+      world.heal(machine, "*");
+      world.heal("*", machine);
+    });
+  }
+}
+
 class SickNodes : public ::testing::Test {
  protected:
   // From the onset until the end, about once in `every`.
@@ -27,16 +41,8 @@ class SickNodes : public ::testing::Test {
       from += random_between(random, every * 9 / 10, every * 11 / 10);
     }
   }
-  // Likewise for the packets that the machine sends and receives, while its processes run.
   void hold_packets(const Address& machine, Duration length) {
-    World& world = simulation.world();
-    for (Duration from = kOnset; from < kEnd - 5s; from += 3s) {
-      simulation.at(from, [&world, machine] { world.isolate(machine); });
-      simulation.at(from + length, [&world, machine] {
-        world.heal(machine, "*");
-        world.heal("*", machine);
-      });
-    }
+    hold_packets_of(simulation, machine, length);
   }
   nlohmann::json status() {
     DirectorNode& node = *cluster.leader();
@@ -174,6 +180,20 @@ TEST_F(SickNodes, AStreamServerWhoseNetworkHoldsPacketsIsLeftAndNoEdgeIsBlamed) 
   EXPECT_THAT(ailing(), ElementsAre(server.name()));
 }
 
+// The edges give it up at each hold, and then send it nothing for a while.
+TEST_F(SickNodes, AStreamServerIsNamedThoughEachHoldTakesAllItsStreams) {
+  simulation.run_until(kOnset - 1s);
+  StreamNode& server = cluster.carrier_of(0);
+  hold_packets(server.name(), 900ms);
+  simulation.run_until(kOnset + 10s);
+  EXPECT_THAT(ailing(), ElementsAre(server.name()));
+  for (Duration time = kOnset + 12s; time < kEnd - 5s; time += 1s) {
+    simulation.run_until(time);
+    ASSERT_EQ(server.load(), 0) << to_seconds(time);
+  }
+  EXPECT_THAT(ailing(), ElementsAre(server.name()));
+}
+
 TEST_F(SickNodes, IfEveryEdgesPacketsAreHeldNobodyIsMovedAndNewcomersAreRefused) {
   for (const EdgeNode& edge : cluster.edges) hold_packets(edge.name(), 600ms);
   simulation.run_until(kEnd - 5s);
@@ -204,6 +224,42 @@ TEST_F(SickNodes, NorDoesAClassThatIsMostOfOneEdgesViewers) {
   simulation.finish();
   EXPECT_THAT(ailing(), IsEmpty());
   EXPECT_THAT(simulation.broken_promises(newcomers), IsEmpty());
+}
+
+// Its silences are just what that campus's own outages would cause.
+TEST(KnownBug, AnEdgeKeepsOneCampussClassThoughItsPacketsAreHeld) {
+  Simulation simulation(kSeed, {});
+  Returners{.in_group = 120, .back = 45s}.add_to(simulation);
+  simulation.run_until(kOnset - 1s);
+  EdgeNode& edge = simulation.cluster().busiest_edge();
+  hold_packets_of(simulation, edge.name(), 600ms);
+  simulation.run_until(kOnset + 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge.load(), 0), "load");
+}
+
+// Newcomers may have 120 of the 180 slots.
+TEST(ASickStreamServer, LeavesNewcomersTheRoomThatTheyHad) {
+  Simulation simulation(kSeed, {.stream_servers = 3, .slots = 60});
+  Returners{.groups = 72, .to = 5s, .back = 60s}.add_to(simulation);
+  const auto add = [&](const std::string& prefix, int count, LectureId first, Duration from) {
+    TraceBuilder builder(kSeed, prefix);
+    builder.add_loners(count, from, from + 6s, first);
+    return simulation.add({builder.build(), 50s});
+  };
+  const std::size_t fitting = add("new", 40, 100, 22s);
+  const std::size_t excess = add("late", 30, 200, 30s);
+  StreamNode& server = simulation.cluster().stream_servers.front();
+  for (Duration from = 10s; from < 20s; from += 2500ms) {
+    simulation.at(from, [&server] { server.host().freeze(); });
+    simulation.at(from + 450ms, [&server] { server.host().wake(); });
+  }
+  simulation.run_until(22s);
+  ASSERT_EQ(server.load(), 0);
+  simulation.run_until(40s);
+  EXPECT_NEAR(total(simulation.cluster(), &EdgeStats::fed_viewers), 120, 2);
+  simulation.finish();
+  EXPECT_THAT(simulation.findings(fitting).refusals, IsEmpty());
+  EXPECT_THAT(simulation.findings(excess).refusals, ::testing::Not(IsEmpty()));
 }
 
 TEST(AnEdgeThatStalls, CountsItsFramesAsLateHoweverLongItStood) {

@@ -11,6 +11,7 @@ struct CoreTimes {
   double idle = 0;
   double stolen = 0;  // By the host of a virtual machine.
 
+  double unused() const { return idle + low_priority; }  // Such work gives way.
   double all() const { return busy + idle + stolen; }
 };
 

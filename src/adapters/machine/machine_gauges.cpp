@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <ctime>
 #include <fstream>
@@ -21,6 +22,9 @@ constexpr double kBytesWithHeaders = 1.05;
 constexpr double kSaturated = 0.9;
 // With more, the one thread that decides is the busiest.
 constexpr int kMostUsefulCores = 3;
+// Time is lost for good only if most of so many readings lacked it.
+constexpr std::size_t kReadingsOfALoss = 15;
+constexpr double kLeastGiven = 0.01;
 
 double seconds_on(clockid_t clock) {
   timespec time{};
@@ -33,7 +37,7 @@ double seconds_on(clockid_t clock) {
 std::optional<double> idle_seconds_of_usable_cores() {
   const std::optional<CoreTimes> times = times_of_usable_cores();
   if (!times) return std::nullopt;
-  return times->idle + times->low_priority;  // Such work gives way.
+  return times->unused();
 }
 
 MachineGauges::MachineGauges(Time now, Link link, std::size_t threads, std::function<Own()> own,
@@ -42,7 +46,8 @@ MachineGauges::MachineGauges(Time now, Link link, std::size_t threads, std::func
       idle_(std::move(idle)),
       link_(std::move(link)),
       threads_(threads),
-      last_(count(now)) {}
+      last_(count(now)),
+      denied_(kReadingsOfALoss) {}
 
 MachineGauges::Counts MachineGauges::count(Time now) const {
   Own own = own_();
@@ -54,6 +59,7 @@ MachineGauges::Counts MachineGauges::count(Time now) const {
           .ran = seconds_on(CLOCK_PROCESS_CPUTIME_ID),
           .threads = std::move(own.threads),
           .greeting = own.greeting_seconds,
+          .wanted = own.wanted_seconds,
           .idle = idle_(),
           .bytes = bytes};
 }
@@ -72,24 +78,36 @@ Usage MachineGauges::read(Time now) {
   update(bytes_per_second_, &Counts::bytes);
   const double ran = rate(&Counts::ran);
   const double lasting = std::max(ran - rate(&Counts::greeting), 0.0);
+  const auto rate_of_thread = [&](std::size_t at) {
+    return to_seconds(last_.threads[at] - before.threads[at]) / to_seconds(now - before.time);
+  };
   // No other thread can take over its work.
   double busiest = 0;
-  for (std::size_t at = 0; at < before.threads.size(); ++at) {
-    busiest = std::max(busiest, to_seconds(last_.threads[at] - before.threads[at]) /
-                                    to_seconds(now - before.time));
-  }
+  for (std::size_t at = 0; at < before.threads.size(); ++at)
+    busiest = std::max(busiest, rate_of_thread(at));
+  // Idle cores prove nothing under a host or a quota that cannot be seen, and many rivals leave
+  // less than half. Whatever the cause, the thread has wanted time that it did not get.
+  const double deciding = rate_of_thread(0);
+  denied_.pop_front();
+  denied_.push_back(std::max(rate(&Counts::wanted) - deciding, 0.0));
+  std::vector<double> denied(denied_.begin(), denied_.end());
+  const auto median = denied.begin() + kReadingsOfALoss / 2;
+  std::ranges::nth_element(denied, median);
+  const double given = std::max(1 - *median, kLeastGiven);
   const double most =
       std::min(static_cast<double>(std::min(threads_, usable_cores())), quota_of_cores());
   const double open = std::min(ran + idle_cores_, most);
   // Beside a rival nothing is left idle, though there is more to be had.
   const double could_have = std::max(open, kFairShare * most);
-  return {.processor = std::max(lasting / could_have,
-                                std::min(busiest, lasting) / std::min(could_have, 1.0)),
-          .greeting = (ran - lasting) / could_have,
-          .saturated = busiest > kSaturated || ran > kSaturated * open,
-          .cores = std::min<double>(most, kMostUsefulCores),
-          .bytes_per_second = bytes_per_second_,
-          .link_bytes_per_second = link_.mbit_s * kBytesPerMbit};
+  return {
+      .processor =
+          std::max({lasting / could_have, std::min(busiest, lasting) / std::min(could_have, 1.0),
+                    std::min(deciding, lasting) / given}),
+      .greeting = (ran - lasting) / could_have,
+      .saturated = busiest > kSaturated || deciding > kSaturated * given || ran > kSaturated * open,
+      .cores = std::min<double>(most, kMostUsefulCores),
+      .bytes_per_second = bytes_per_second_,
+      .link_bytes_per_second = link_.mbit_s * kBytesPerMbit};
 }
 
 }  // namespace convoy::machine

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -22,6 +23,7 @@ class MachineGauges final : public Gauges {
     double greeting_seconds = 0;  // And other work that gives way to viewers.
     double yielding_bytes = 0;    // Those of the bytes sent that do. They are left out.
     std::vector<Duration> threads;  // The processor time of each that serves sockets apart.
+    double wanted_seconds = 0;      // For which the thread that decides has had work that was due.
   };
 
   using Idle = std::function<std::optional<double>()>;
@@ -38,6 +40,7 @@ class MachineGauges final : public Gauges {
     double ran = 0;
     std::vector<Duration> threads;  // With the one that decides.
     double greeting = 0;
+    double wanted = 0;
     // Absent if Linux could not be asked.
     std::optional<double> idle;
     std::optional<double> bytes;
@@ -50,6 +53,9 @@ class MachineGauges final : public Gauges {
   Link link_;
   std::size_t threads_;
   Counts last_;
+  // The share of each of the latest readings in which the thread that decides was kept from its
+  // work.
+  std::deque<double> denied_;
   // Each holds until two counts in a row have succeeded.
   double idle_cores_ = 0;
   double bytes_per_second_ = 0;

@@ -9,7 +9,7 @@
 #include <string>
 #include <utility>
 
-#include "adapters/machine/machine_gauges.h"
+#include "base/core/cores.h"
 
 namespace convoy::machine {
 namespace {
@@ -30,14 +30,14 @@ MachineMeter::MachineMeter(Time now, std::string_view host, Greeting greeting)
 MachineMeter::Counts MachineMeter::count(Time now) const {
   const double ran = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   if (!greeting_) return {now, ran};
-  return {now, ran, idle_seconds_of_usable_cores(), greeting_()};
+  return {now, ran, times_of_usable_cores(), greeting_()};
 }
 
 MachineUse MachineMeter::read(Time now) {
   if (now - last_.time < kShortestReading) return use_;
   const Counts before = std::exchange(last_, count(now));
   cpu_set_t usable;
-  if (machine_ == 0 || !before.idle || !last_.idle ||
+  if (machine_ == 0 || !before.cores || !last_.cores ||
       sched_getaffinity(0, sizeof usable, &usable) != 0)
     return use_ = {};
   std::size_t machine = machine_;
@@ -45,11 +45,13 @@ MachineUse MachineMeter::read(Time now) {
     if (CPU_ISSET(core, &usable)) boost::hash_combine(machine, core);
   }
   const double seconds = to_seconds(now - before.time);
+  const double stolen = (last_.cores->stolen - before.cores->stolen) / seconds;
   return use_ = {.machine = machine,
-                 .cores = static_cast<double>(CPU_COUNT(&usable)),
+                 .cores = std::max(CPU_COUNT(&usable) - std::max(stolen, 0.0), 0.0),
                  .ran = (last_.ran - before.ran) / seconds,
-                 .idle = std::max(*last_.idle - *before.idle, 0.0) / seconds,
-                 .greeting = to_seconds(last_.greeting - before.greeting) / seconds};
+                 .idle = std::max(last_.cores->unused() - before.cores->unused(), 0.0) / seconds,
+                 .greeting = to_seconds(last_.greeting - before.greeting) / seconds,
+                 .quota = binding_quota()};
 }
 
 }  // namespace convoy::machine

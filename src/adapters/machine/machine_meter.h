@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "adapters/machine/core_times.h"
 #include "base/core/machine_use.h"
 #include "base/core/time.h"
 
@@ -24,7 +25,7 @@ class MachineMeter {
   struct Counts {
     Time time;
     double ran = 0;
-    std::optional<double> idle = 0.0;
+    std::optional<CoreTimes> cores = CoreTimes();
     Duration greeting{};
   };
 

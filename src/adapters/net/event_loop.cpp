@@ -127,8 +127,9 @@ struct EventLoop::State {
 
   void hurry() { next_gather_time = options.gather_time / 4; }
 
-  void wait(const Batch& last, Time deadline) {
-    if (!last.drained || connections.has_costly_work() || has_http_work()) return;
+  // Returns the latest time at which it meant to go on.
+  Time wait(const Batch& last, Time deadline) {
+    if (!last.drained || connections.has_costly_work() || has_http_work()) return last.heard_until;
     if (std::exchange(greeted, connections.greeting_time) != connections.greeting_time) hurry();
     const Duration gather_time = std::min(next_gather_time, options.gather_time);
     next_gather_time = 2 * gather_time;
@@ -137,12 +138,13 @@ struct EventLoop::State {
     connections.poller.note_turn(busy);
     if (busy || !connections.poller.wakes_asio()) {
       std::this_thread::sleep_until(next_turn);
-    } else {
-      unread_since = kNever;
-      // Asio counts in nanoseconds, in which kNever would overflow.
-      io.run_one_until(std::min(deadline, last.heard_until + 1h));
-      unread_since = now();
+      return next_turn;
     }
+    unread_since = kNever;
+    // Asio counts in nanoseconds, in which kNever would overflow.
+    io.run_one_until(std::min(deadline, last.heard_until + 1h));
+    unread_since = now();
+    return deadline;
   }
 
   using Start = std::function<void(TcpConnection&)>;
@@ -256,6 +258,7 @@ void EventLoop::run() {
   State::Batch batch{now()};
   Time turn_due = kNever;
   Time peers_awake;
+  Time wanted_from = now();
   Duration output_time{};
   while (true) {
     const Duration reading_time =
@@ -279,9 +282,13 @@ void EventLoop::run() {
     if (batch.drained) state.unread_since = turn;
     if (state.socket_threads) state.socket_threads->hand_over();
     state.connections.flush();
-    output_time = now() - turn;
+    const Time done = now();
+    output_time = done - turn;
+    if (done - wanted_from <= promise::kCoveredDelay)
+      state.counters.wanted_time += done - wanted_from;
     if (state.stopping.exchange(false)) return;
-    state.wait(batch, deadline);
+    const Time meant_to_wake = state.wait(batch, deadline);
+    wanted_from = std::clamp(meant_to_wake, done, now());
   }
 }
 

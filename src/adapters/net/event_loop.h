@@ -78,6 +78,9 @@ struct LoopCounters {
   std::uint64_t rejected_peers = 0;  // A wrong token or cluster secret.
   // Processor time for TLS handshakes and HTTP requests, which give way to all other work.
   Duration greeting_time{};
+  // For which the loop's thread had work that was due, whether or not it was let run. Turns that
+  // took longer than the rate's margin are left out: those are stalls.
+  Duration wanted_time{};
 };
 
 // The real Network: sockets served by one thread. Each turn handles a batch of socket events, polls

@@ -13,9 +13,10 @@ machine::MachineGauges make_gauges(const Context& context, const CopySite* copie
     const net::LoopCounters sum = loop.counters();
     const std::uint64_t bytes = sum.viewers.bytes_sent + sum.nodes.bytes_sent + sum.http.bytes_sent;
     const CopySite::Counts copied = copies != nullptr ? copies->counts() : CopySite::Counts();
-    return machine::MachineGauges::Own{
-        static_cast<double>(bytes), to_seconds(sum.greeting_time + copied.reading),
-        static_cast<double>(copied.bytes_sent), loop.times_of_threads()};
+    return machine::MachineGauges::Own{static_cast<double>(bytes),
+                                       to_seconds(sum.greeting_time + copied.reading),
+                                       static_cast<double>(copied.bytes_sent),
+                                       loop.times_of_threads(), to_seconds(sum.wanted_time)};
   };
   return {net::EventLoop::now(), link_of(context.config, context.addresses), context.loop.threads(),
           own};

@@ -1,6 +1,7 @@
 #include "base/core/cores.h"
 
 #include <sched.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include <fstream>
 #include <limits>
 #include <string>
+#include <vector>
 
 namespace convoy {
 namespace {
@@ -27,26 +29,38 @@ double memory_limit_in(const std::filesystem::path& group) {
 }
 
 // A container sees its own group at the top. A service's lies below, and any above may bind it.
-double least_limit(const std::filesystem::path& root,
-                   double (*limit_in)(const std::filesystem::path&)) {
+std::filesystem::path tightest_group(const std::filesystem::path& root,
+                                     double (*limit_in)(const std::filesystem::path&)) {
   std::filesystem::path own;
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
     if (line.starts_with("0::/")) own = line.substr(4);
   }
   std::filesystem::path group = root / "sys/fs/cgroup";
-  double least = limit_in(group);
-  for (const std::filesystem::path& name : own) least = std::min(least, limit_in(group /= name));
-  return least;
+  std::vector<std::filesystem::path> path{group};
+  for (const std::filesystem::path& name : own) path.push_back(group /= name);
+  return *std::ranges::min_element(path, {}, limit_in);
 }
 
 }  // namespace
 
-double quota_of_cores(const std::filesystem::path& root) { return least_limit(root, quota_in); }
+double quota_of_cores(const std::filesystem::path& root) {
+  return quota_in(tightest_group(root, quota_in));
+}
+
+// Containers name their groups alike, but each group has an inode of its own.
+Quota binding_quota(const std::filesystem::path& root) {
+  const std::filesystem::path group = tightest_group(root, quota_in);
+  const double cores = quota_in(group);
+  struct stat status {};
+  return cores < kNoLimit && stat(group.c_str(), &status) == 0 ? Quota{status.st_ino, cores}
+                                                               : Quota{};
+}
 
 std::uint64_t usable_memory_bytes(const std::filesystem::path& root) {
   const auto machine = static_cast<double>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  return static_cast<std::uint64_t>(std::min(machine, least_limit(root, memory_limit_in)));
+  return static_cast<std::uint64_t>(
+      std::min(machine, memory_limit_in(tightest_group(root, memory_limit_in))));
 }
 
 std::size_t usable_cores(const std::filesystem::path& root) {

@@ -32,6 +32,7 @@ struct NodeInfo {
   std::uint32_t capacity = 0;  // An edge's ceiling, or 0 for none. A stream server's slots.
   bool draining = false;
   bool drain_passes = false;  // It ends with the node's process, unlike an order or a sickness.
+  bool resting = false;       // It drains only because it is sick, so it backs the reserve.
   bool full = false;          // An edge that has only its share of the reserve left,
   bool spent = false;         // or not even that.
   bool heavy = false;         // An edge that holds more than its share of the viewers,

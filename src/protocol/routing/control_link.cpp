@@ -117,6 +117,7 @@ Node encode(const NodeInfo& node) {
   message.set_capacity(node.capacity);
   message.set_draining(node.draining);
   message.set_drain_passes(node.drain_passes);
+  message.set_resting(node.resting);
   message.set_full(node.full);
   message.set_spent(node.spent);
   message.set_heavy(node.heavy);
@@ -136,6 +137,7 @@ std::optional<NodeInfo> decode(const Node& message) {
                   .capacity = message.capacity(),
                   .draining = message.draining(),
                   .drain_passes = message.drain_passes(),
+                  .resting = message.resting(),
                   .full = message.full(),
                   .spent = message.spent(),
                   .heavy = message.heavy(),
@@ -234,6 +236,9 @@ Report encode(const LoadReport& report) {
     use.set_ran(static_cast<float>(report.load.use.ran));
     use.set_idle(static_cast<float>(report.load.use.idle));
     use.set_greeting(static_cast<float>(report.load.use.greeting));
+    use.set_quota_group(report.load.use.quota.group);
+    use.set_quota(static_cast<float>(report.load.use.quota.cores));
+    use.set_unfed(report.load.unfed);
     use.set_steering(static_cast<float>(report.load.steering));
     use.set_newcomers(report.load.newcomers);
   }
@@ -279,10 +284,13 @@ std::optional<LoadReport> decode(const Report& message) {
   report.load.from_memory = message.from_memory();
   report.load.held_up = message.held_up();
   const control::MachineUse& use = message.use();
-  for (const float figure : {use.cores(), use.ran(), use.idle(), use.greeting(), use.steering()}) {
+  for (const float figure :
+       {use.cores(), use.ran(), use.idle(), use.greeting(), use.steering(), use.quota()}) {
     if (!std::isfinite(figure) || figure < 0) return std::nullopt;
   }
-  report.load.use = {use.machine(), use.cores(), use.ran(), use.idle(), use.greeting()};
+  report.load.use = {use.machine(), use.cores(),    use.ran(),
+                     use.idle(),    use.greeting(), {use.quota_group(), use.quota()}};
+  report.load.unfed = use.unfed();
   report.load.steering = std::min(use.steering(), 1.0F);
   report.load.newcomers = use.newcomers();
   Resources& resources = report.load.resources;

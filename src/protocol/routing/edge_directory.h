@@ -19,6 +19,7 @@ struct StreamServerEntry {
   Address address;
   bool draining = false;
   bool in_other_zone = false;
+  bool resting = false;  // As NodeInfo has it.
 };
 
 // What an edge reports to the director about one of its streams.

@@ -121,6 +121,7 @@ struct NodeLoad {
   // An edge's viewers whose frames were later than the rate's margin, in its last window.
   std::uint32_t held_up = 0;
   MachineUse use;
+  std::uint32_t unfed = 0;      // Those of an edge's viewers who get no frames, and may ask.
   double steering = 0;          // The share of an edge's work that is for small messages.
   std::uint64_t newcomers = 0;  // As Allowance counts them.
   Silence last_silence;         // It is told once, like a stall.

@@ -44,7 +44,7 @@ std::vector<StreamServerEntry> server_subset(const ClusterMap& map, const NodeIn
     const bool outside = server->zone != edge.zone;
     std::size_t& usable = outside ? usable_outside : usable_inside;
     if (usable >= kServersPerEdge && !is_favourite(score, *server, outside, rivals)) continue;
-    subset.push_back({server->name, server->address, server->draining, outside});
+    subset.push_back({server->name, server->address, server->draining, outside, server->resting});
     if (!server->draining) ++usable;
   }
   std::ranges::sort(subset, {}, &StreamServerEntry::name);

@@ -33,23 +33,44 @@ constexpr double kMostPrices = 10;
 struct Tenants {
   std::size_t nodes = 0;
   std::vector<Roster::Entry*> edges;
-  double cores = 0;
+  std::map<std::uint64_t, double> quotas;  // By group. A node that has none has an endless one.
   double ran = 0;
   double steering = 0;  // These two are parts of `ran` that give way.
   double greeting = 0;
-  double idle = 0;  // This and `list_price` are sums over the edges.
+  double cores = 0;  // These three are the means of what the edges say.
+  double idle = 0;
   double list_price = 0;
   double viewers = 0;
+  double unfed = 0;  // These two are parts of `viewers`.
   double held_up = 0;
   double sure = 0;  // The cores that they could have, whatever else runs.
+
+  void add(Roster::Entry& node) {
+    ++nodes;
+    quotas[node.use.quota.group] = node.use.quota.group != 0 ? node.use.quota.cores : HUGE_VAL;
+    ran += node.use.ran;
+    if (node.info.role != NodeRole::kEdge) return;
+    edges.push_back(&node);
+    const double weight = 1 / static_cast<double>(edges.size());
+    cores = std::lerp(cores, node.use.cores, weight);
+    idle = std::lerp(idle, node.use.idle, weight);
+    list_price = std::lerp(list_price, node.resources.front().each, weight);
+    steering += std::max(node.use.ran - node.use.greeting, 0.0) * node.steering;
+    greeting += node.use.greeting;
+    viewers += node.used;
+    unfed += std::min(node.unfed, node.used);
+    held_up += std::min(node.held_up, node.used);
+  }
 
   // What they may run before the machine is `share` busy. The margin is a part of all the cores, as
   // another program's work fills the same queues.
   double room_up_to(double share) const {
     // Work at a low priority counts as idle time, and handshakes are such work.
-    const double unused = std::max(idle / static_cast<double>(edges.size()) - greeting, 0.0);
+    const double unused = std::max(idle - greeting, 0.0);
     const double others = std::max(cores - ran - unused, 0.0);
-    return std::max(share * cores - others, share * sure);
+    double allowed = 0;
+    for (const auto& [group, quota] : quotas) allowed += quota;
+    return std::min(std::max(share * cores - others, share * sure), share * allowed);
   }
 };
 
@@ -79,19 +100,7 @@ void MachineBudgets::review(Time now, std::map<NodeName, Roster::Entry>& nodes,
   for (auto& [name, node] : nodes) {
     node.allowance.reset();
     if (node.info.role == NodeRole::kEdge) all_edges.push_back(&node);
-    if (node.use.machine == 0 || !is_heard(now, node)) continue;
-    Tenants& tenants = machines[node.use.machine];
-    ++tenants.nodes;
-    tenants.cores = node.use.cores;
-    tenants.ran += node.use.ran;
-    if (node.info.role != NodeRole::kEdge) continue;
-    tenants.edges.push_back(&node);
-    tenants.steering += std::max(node.use.ran - node.use.greeting, 0.0) * node.steering;
-    tenants.greeting += node.use.greeting;
-    tenants.idle += node.use.idle;
-    tenants.list_price += node.resources.front().each;
-    tenants.viewers += node.used;
-    tenants.held_up += std::min(node.held_up, node.used);
+    if (node.use.machine != 0 && is_heard(now, node)) machines[node.use.machine].add(node);
   }
   // A node that is alone goes by its own room.
   std::erase_if(machines, [](const auto& each) {
@@ -113,16 +122,17 @@ void MachineBudgets::review(Time now, std::map<NodeName, Roster::Entry>& nodes,
       always_late = std::min(always_late, earlier.late);
     tenants.sure = kFairShare * tenants.cores * (1 - always_late);
 
-    const double list_price = tenants.list_price / static_cast<double>(tenants.edges.size());
+    const double list_price = tenants.list_price;
+    const double fed = tenants.viewers - tenants.unfed;
     const double firm = std::max(tenants.ran - tenants.steering - tenants.greeting, 0.0);
-    const double lasting = std::max(firm - starts / to_seconds(kDirectorRound) * kMostForARequest,
-                                    std::min(firm, tenants.viewers * list_price));
+    const double passing = starts / to_seconds(kDirectorRound) * kMostForARequest;
+    const double lasting = std::max(firm - passing, std::min(firm, fed * list_price));
     const bool telling = lasting > kLightShare * tenants.room_up_to(1);
-    const double price =
-        std::clamp(lasting / std::max(tenants.viewers, 1.0), list_price / kMostPrices,
-                   list_price * (telling ? kMostPrices : kMostLightPrices));
+    const double price = std::clamp(lasting / std::max(fed, 1.0), list_price / kMostPrices,
+                                    list_price * (telling ? kMostPrices : kMostLightPrices));
     const double room = tenants.room_up_to(kUsableProcessor);
-    double free = level_of(id, all_edges, reserve_nodes) * room - lasting;
+    // Those who have paused may all resume at once.
+    double free = level_of(id, all_edges, reserve_nodes) * room - lasting - tenants.unfed * price;
     if (telling)
       free = std::min(free, tenants.room_up_to(kUsableWithStarts) - firm - tenants.greeting);
     machine.estimates.push_back(

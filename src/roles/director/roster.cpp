@@ -88,6 +88,7 @@ void update_draining(Time now, Roster::Entry& entry) {
   const bool draining = entry.drain_ordered || passes || entry.taken_out;
   if (std::exchange(entry.info.draining, draining) != draining) entry.draining_since = now;
   entry.info.drain_passes = passes && !entry.drain_ordered;
+  entry.info.resting = entry.taken_out && !passes && !entry.drain_ordered;
 }
 
 void update_capacity(Time now, Roster::Entry& edge) {
@@ -148,6 +149,7 @@ std::map<NodeName, NodeInfo> Roster::record() const {
     NodeInfo& node = nodes[name] = entry.info;
     node.forget_passing_marks();
     node.draining = entry.drain_ordered;
+    node.resting = false;
     if (entry.process != 0) node.capacity = entry.stated_capacity;
   }
   return nodes;
@@ -230,6 +232,7 @@ void Roster::note_load(Time now, const NodeName& name, const NodeLoad& load) {
   if (load.use.machine != 0) {
     entry.use = load.use;
     entry.steering = load.steering;
+    entry.unfed = load.unfed;
     entry.newcomers = load.newcomers;
   }
   entry.last_report = now;
@@ -380,9 +383,8 @@ void Roster::review_slots(double reserve_nodes) {
   double edges = 0;
   double outside_zone_reserve = 0;
   for (const auto& [name, entry] : entries_) {
-    if (!entry.takes_load()) continue;
-    if (entry.info.role == NodeRole::kEdge) ++edges;
-    if (entry.info.role != NodeRole::kStream) continue;
+    if (entry.info.role == NodeRole::kEdge && entry.takes_load()) ++edges;
+    if (entry.info.role != NodeRole::kStream || !entry.backs_reserve()) continue;
     pool.push_back({static_cast<double>(entry.used), static_cast<double>(entry.capacity())});
     outside_zone_reserve += std::max(entry.zone_level * entry.capacity() - entry.used, 0.0);
   }

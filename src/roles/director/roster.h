@@ -70,8 +70,9 @@ class Roster {
     // For an edge: share::kMost in viewers, or 0 if unknown, and those whom it should hand over.
     std::uint32_t crowded_from = 0;
     std::uint32_t surplus = 0;
-    // These four are as NodeLoad has them. The rest are MachineBudgets'.
+    // These five are as NodeLoad has them. The rest are MachineBudgets'.
     std::uint32_t held_up = 0;
+    std::uint32_t unfed = 0;
     MachineUse use;
     double steering = 0;
     std::uint64_t newcomers = 0;
@@ -82,10 +83,7 @@ class Roster {
     // Only then does its room count as a share, or as free slots.
     bool takes_load() const { return alive && !info.draining && !passed_over; }
     // A sick node is let back when the others have no room, so it stays a part of the reserve.
-    bool backs_reserve() const {
-      return takes_load() ||
-             (alive && taken_out && !passed_over && !drain_ordered && !info.drain_passes);
-    }
+    bool backs_reserve() const { return alive && (!info.draining || info.resting) && !passed_over; }
     // The less of its measured room and its setting, or 0 if it has neither.
     std::uint32_t capacity() const;
   };

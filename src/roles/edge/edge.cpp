@@ -46,6 +46,7 @@ NodeLoad Edge::report(std::uint64_t shards_reached) const {
           .last_stall = now.last_stall,
           .strained = now.strained,
           .held_up = static_cast<std::uint32_t>(now.held_up),
+          .unfed = static_cast<std::uint32_t>(now.viewers - std::min(now.fed_viewers, now.viewers)),
           .steering = now.steering,
           .newcomers = now.newcomers,
           .last_silence = now.last_silence};

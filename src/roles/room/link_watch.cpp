@@ -17,6 +17,12 @@ bool is_most(std::ptrdiff_t some, std::ptrdiff_t all) { return 2 * some > all; }
 
 }  // namespace
 
+// The first two parts of the address: a /16 in IPv4, and a /32 in IPv6.
+std::uint64_t LinkWatch::network_of(LinkId link) const {
+  const std::string host = network_.peer_host(link);
+  return hash_name(host.substr(0, host.find_first_of(".:", host.find_first_of(".:") + 1)));
+}
+
 void LinkWatch::offer(Time now, LinkId link, const Audience& audience) {
   if (!would_watch(link)) return;
   const std::uint64_t key = mix(link, 0);
@@ -91,21 +97,26 @@ void LinkWatch::watch_for_silence(Time now, Duration since_last_look) {
   }
 }
 
+bool LinkWatch::silence_spans(std::uint64_t Audience::*kind) const {
+  std::map<std::uint64_t, int> lead;  // Of the silent links over the others, in each audience.
+  for (const auto& [key, link] : sample_) lead[link.audience.*kind] += is_silent(link) ? 1 : -1;
+  const auto silent = std::ranges::count_if(lead, [](const auto& each) { return each.second > 0; });
+  return is_most(silent, std::ssize(lead)) &&
+         std::cmp_greater_equal(silent, tolerance_.least_audiences);
+}
+
 // Lectures are routed without regard to who watches. So a campus that fills most of one edge's
-// lectures does the same on its peers, whereas a class may be on this edge alone.
+// lectures does the same on its peers, whereas a class may be on this edge alone. A class that
+// watches from many networks shares no way but the edge's.
 Silence::Extent LinkWatch::extent_of_silence() const {
-  std::map<std::uint64_t, int> lead;  // Of the silent links over the others, in each lecture.
   std::set<std::uint64_t> students;
   bool spared = false;
   for (const auto& [key, link] : sample_) {
-    lead[link.audience.lecture] += is_silent(link) ? 1 : -1;
     if (is_silent(link)) students.insert(link.audience.student);
     spared = spared || link.lag.last().since_last_acknowledgement < promise::kCoveredDelay;
   }
-  const auto lectures =
-      std::ranges::count_if(lead, [](const auto& each) { return each.second > 0; });
-  if (!is_most(lectures, std::ssize(lead)) ||
-      std::min<std::size_t>(lectures, students.size()) < tolerance_.least_audiences)
+  if (students.size() < tolerance_.least_audiences ||
+      !(silence_spans(&Audience::lecture) || silence_spans(&Audience::network)))
     return Silence::Extent::kFew;
   return spared ? Silence::Extent::kMany : Silence::Extent::kAll;
 }

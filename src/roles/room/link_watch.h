@@ -16,10 +16,11 @@ class LinkWatch {
     Duration delay{};             // What a link's transit may gain without that being a rise.
     std::size_t least_audiences = least_links;  // Fewer may all be behind one way of their own.
   };
-  // Links that are alike in either may well share a way. Each is a hash.
+  // Links that are alike in any of these may well share a way. Each is a hash.
   struct Audience {
     std::uint64_t lecture = 0;
     std::uint64_t student = 0;
+    std::uint64_t network = 0;
   };
   // Totals over the links while they were watched.
   struct Bytes {
@@ -30,6 +31,8 @@ class LinkWatch {
   LinkWatch(const Network& network, const Tolerance& tolerance)
       : network_(network), tolerance_(tolerance) {}
 
+  // A block of addresses that is large enough to hold a campus.
+  std::uint64_t network_of(LinkId link) const;
   // For each busy link, as often as is convenient.
   void offer(Time now, LinkId link, const Audience& audience);
   void offer(Time now, LinkId link) { offer(now, link, {link, link}); }
@@ -51,6 +54,8 @@ class LinkWatch {
   double share_silent_for(Duration silence) const;
   // The last that has ended.
   const Silence& last_silence() const { return last_silence_; }
+  // When most links were last seen to be silent.
+  Time silent_at() const { return silence_.value_or(last_silence_).ended; }
 
  private:
   struct Link {
@@ -60,6 +65,8 @@ class LinkWatch {
   };
 
   bool is_silent(const Link& link) const;
+  // Most links are silent in most audiences of this kind, and those are many.
+  bool silence_spans(std::uint64_t Audience::*kind) const;
   Silence::Extent extent_of_silence() const;
   void watch_for_silence(Time now, Duration since_last_look);
 

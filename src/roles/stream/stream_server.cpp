@@ -117,8 +117,9 @@ void StreamServer::obey(Time now, Edges::value_type& from) {
     const auto stream = edge.streams.find(order.stream());
     if (stream != edge.streams.end()) spare(stream->second, order.until());
   }
-  const bool was_asleep = std::exchange(edge.asleep, orders_.may_sleep() && edge.streams.empty() &&
-                                                         !edge.way.troubled() && !is_warming(edge));
+  const bool was_asleep = edge.asleep;
+  edge.asleep = orders_.may_sleep() && edge.streams.empty() && !edge.way.troubled() &&
+                !is_warming(edge) && (was_asleep || !is_wary(now));
   if (!edge.asleep) wake(now);
   if (!answer) {
     if (was_asleep || edge.asleep) ship(now, from, describe(now), std::make_shared<Shipment>());
@@ -231,6 +232,10 @@ bool StreamServer::has_news(const EdgeLink& edge, const Delivery& description) c
          (guard(edge) != Shortage::kNone) != told.guarded();
 }
 
+bool StreamServer::is_wary(Time now) const {
+  return room_.links().silent_at() > now - promise::kRateWindow;
+}
+
 bool StreamServer::can_sleep() const {
   return room_.measured() && !room_.troubled() && kept_.millislots() == 0 &&
          std::ranges::all_of(edges_, [](const auto& entry) { return entry.second.asleep; });
@@ -271,7 +276,8 @@ void StreamServer::review_room(Time now) {
     flowing -= edge.standing_by;
     // A congested edge's acknowledgements wait in its own queue, which says nothing of this link.
     const bool telling = !edge.congested && !edge.streams.empty();
-    telling ? room_.links().offer(now, link) : room_.links().drop(link);
+    const bool watched = telling || (!edge.congested && !edge.asleep && is_wary(now));
+    watched ? room_.links().offer(now, link) : room_.links().drop(link);
     // Trouble that every edge shares is judged once, as the server's.
     const bool apart = telling && !room_.troubled();
     apart ? edge.way.links().offer(now, link) : edge.way.links().drop(link);

@@ -132,6 +132,9 @@ class StreamServer : public LinkHandler, public Actor {
   std::size_t take_padding(Time now, EdgeLink& edge);
   bool can_sleep() const;
   void wake(Time now);
+  // Edges leave a server whose packets were held, and the next hold would go unseen. So for a while
+  // links that are awake stay so, and are watched whether or not they have streams.
+  bool is_wary(Time now) const;
   bool can_rest(Time now) const;
   void end_rest(Time now);
   void note_stall(Time now);

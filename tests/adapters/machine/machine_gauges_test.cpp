@@ -118,6 +118,32 @@ TEST(MachineGauges, TellAPartOfACoreToWithinATenth) {
   EXPECT_LT(gauges.read(start + 2400ms).processor, 0.05);
 }
 
+// The cores lie idle, and the thread gets a quarter of the time that it wants.
+TEST(MachineGauges, CountOnlyTheTimeThatIsGivenOnceItHasLongBeenDenied) {
+  MachineGauges::Own own;
+  double idle = 0;
+  Time now = monotonic_now();
+  MachineGauges gauges(
+      now, {}, 1, [&own] { return own; }, [&idle] { return idle; });
+  const auto thread_time = [] {
+    timespec ran{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &ran);
+    return std::chrono::seconds(ran.tv_sec) + std::chrono::nanoseconds(ran.tv_nsec);
+  };
+  const auto read = [&](Duration wanted) {
+    for (const auto end = thread_time() + 50ms; thread_time() < end;) continue;
+    own.wanted_seconds += to_seconds(wanted);
+    idle += 0.15;
+    return gauges.read(now += 200ms);
+  };
+  for (int reading = 0; reading < 7; ++reading) EXPECT_LT(read(200ms).processor, 0.5);
+  const Usage starved = read(200ms);
+  EXPECT_GT(starved.processor, 0.9);
+  EXPECT_TRUE(starved.saturated);
+  for (int reading = 0; reading < 7; ++reading) read(50ms);
+  EXPECT_LT(read(50ms).processor, 0.5);
+}
+
 TEST(MachineMeter, NamesTheSameMachineOnlyAtTheSameHost) {
   const Time start = monotonic_now();
   MachineMeter edge(start, "10.0.0.1", [] { return Duration(); });

@@ -43,6 +43,22 @@ TEST(EventLoop, SleepsUntilAnActorsDeadline) {
   EXPECT_LT(polls, 5);
 }
 
+// A loaded machine can make any turn a stall, so it goes on until enough were not.
+TEST(EventLoop, WantsTimeForItsTurnsAndNotForItsSleep) {
+  EventLoop loop;
+  const Time start = EventLoop::now();
+  Time deadline = start;
+  Callback actor([&](Time now) {
+    if (now < deadline) return deadline;
+    std::this_thread::sleep_for(10ms);  // As if it were not let run.
+    if (loop.counters().wanted_time >= 30ms) loop.stop();
+    return deadline = EventLoop::now() + 100ms;
+  });
+  loop.add(actor);
+  loop.run();
+  EXPECT_LT(loop.counters().wanted_time, EventLoop::now() - start - 50ms);
+}
+
 TEST(EventLoop, GathersCloseDeadlinesIntoOneTurn) {
   EventLoop loop({.gather_time = 10ms});
   std::vector<Time> polls;

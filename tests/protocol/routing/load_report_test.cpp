@@ -44,6 +44,15 @@ TEST(LoadReport, KeepsEveryViewerOfABusyGroupOverTheLink) {
   EXPECT_EQ(heard.groups[0].crowds.back().phase, sent.groups[0].crowds.back().phase);
 }
 
+TEST(LoadReport, KeepsWhatAMachinesBudgetNeedsOverTheLink) {
+  const NodeLoad load{.used = 9, .use = {.machine = 1, .quota = {7, 2.5}}, .unfed = 4};
+  const NodeLoad heard =
+      control::decode(control::encode(LoadReport{load})).value_or(LoadReport{}).load;
+  EXPECT_EQ(heard.use.quota.group, 7);
+  EXPECT_EQ(heard.use.quota.cores, 2.5);
+  EXPECT_EQ(heard.unfed, 4);
+}
+
 TEST(LoadReport, NamesClassesAndTheNewestCrowdOverTheLink) {
   std::vector<StreamSample> streams = scattered(100, 1);
   for (const auto& [position, age] :

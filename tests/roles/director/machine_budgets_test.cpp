@@ -22,6 +22,7 @@ class Machines {
   struct Edge {
     std::uint64_t machine = 0;
     double viewers = 0;
+    double paused = 0;  // Beside those.
     std::uint64_t newcomers = 0;
     std::uint64_t allowed = UINT64_MAX;
     bool runs = true;
@@ -80,6 +81,7 @@ class Machines {
   bool late = false;      // Every viewer is held up.
   // Handshakes have a low priority, so a real machine counts their time as idle.
   bool greets_in_idle_time = false;
+  std::function<Quota(const NodeName&)> quota_of = [](const NodeName&) { return Quota(); };
   double refused = 0;
   double busiest = 0;
 
@@ -112,7 +114,8 @@ class Machines {
     for (const auto& [name, edge] : edges) {
       if (!edge.runs) continue;
       const double load = cores_for_viewers(edge.machine);
-      NodeLoad report{.used = static_cast<std::uint32_t>(edge.viewers), .room = 1'000'000};
+      NodeLoad report{.used = static_cast<std::uint32_t>(edge.viewers + edge.paused),
+                      .room = 1'000'000};
       report.resources.front() = {100, kListPrice};
       const double seen = greets_in_idle_time ? 0 : 1;
       report.use = {edge.machine, kCores, edge.viewers * price * (0.5 + steering),
@@ -126,12 +129,18 @@ class Machines {
       }
       report.steering = steering / (0.5 + steering);
       report.held_up = late ? report.used : 0;
+      report.unfed = static_cast<std::uint32_t>(edge.paused);
+      report.use.quota = quota_of(name);
       report.newcomers = edge.newcomers;
       roster.hear(now_, name, false);
       roster.note_load(now_, name, report);
       const NodeName replica = fmt::format("r{}", edge.machine);
       roster.hear(now_, replica, false);
-      roster.note_load(now_, replica, {.use = {edge.machine, kCores, load / 2 + passing}});
+      roster.note_load(now_, replica,
+                       {.use = {.machine = edge.machine,
+                                .cores = kCores,
+                                .ran = load / 2 + passing,
+                                .quota = quota_of(replica)}});
     }
   }
 
@@ -256,6 +265,34 @@ TEST(MachineBudgets, GiveTheRoomOfThoseWhoLeaveToOthers) {
   EXPECT_FALSE(one.roster.entries().at("e1-0").info.full);
   one.run(10, 5000);
   EXPECT_NEAR(one.busy(), 0.8, 0.01);
+}
+
+TEST(MachineBudgets, KeepTheRoomOfAClassThatHasPaused) {
+  Machines one(1, 4);
+  one.run(40, 2000);
+  for (auto& [name, edge] : one.edges) edge.paused = std::exchange(edge.viewers, 0);
+  one.run(60, 2000);
+  for (auto& [name, edge] : one.edges) edge.viewers += std::exchange(edge.paused, 0);
+  EXPECT_NEAR(one.busy(), 0.8, 0.01);
+}
+
+TEST(MachineBudgets, GoByAQuotaThatTheNodesShare) {
+  Machines one(1, 4);
+  one.quota_of = [](const NodeName&) { return Quota{1, kCores / 4}; };
+  one.run(100, 1000);
+  EXPECT_NEAR(one.busiest, 0.8 / 4, 0.01);
+}
+
+TEST(MachineBudgets, AddUpTheQuotasOfSeparateGroups) {
+  Machines one(1, 3);
+  one.quota_of = [](const NodeName& name) {
+    return Quota{std::hash<NodeName>()(name), kCores / 8};
+  };
+  one.run(100, 1500);
+  EXPECT_NEAR(one.busiest, 0.8 / 2, 0.01);
+  one.quota_of = [](const NodeName& name) { return name == "r1" ? Quota{1, 1} : Quota(); };
+  one.run(100, 1500);
+  EXPECT_NEAR(one.busiest, 0.8, 0.01);
 }
 
 // Players take a third as much again on the same cores, which are then three quarters busy.

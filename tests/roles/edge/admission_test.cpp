@@ -85,6 +85,66 @@ TEST_F(Admitting, AnEdgeAtItsCeilingTurnsAwayNewPlaysButNotVictims) {
   EXPECT_EQ(victim.frames.at(0).frame, 9U);
 }
 
+TEST_F(Admitting, AStartThatFindsNoSlotSpendsNoneOfTheMachinesAllowance) {
+  directory.allowed.newcomers = 10;
+  fill_up_to_the_reserve();
+  for (Frame i = 0; i < 3; ++i) {
+    const Client& late = play(60'000 + i * 5000);
+    world.run_for(1s);
+    EXPECT_EQ(late.told<wire::Refused>().at(0).short_of, Shortage::kSlots);
+  }
+  EXPECT_EQ(edge->stats().newcomers, 9);
+}
+
+TEST_F(Admitting, StartsThatWaitForTheirSlotsTogetherDoNotPassTheAllowance) {
+  directory.allowed.newcomers = 3;
+  start();
+  world.run_for(1s);
+  for (Frame i = 0; i < 8; ++i) play(i * 5000);
+  world.run_for(1s);
+  EXPECT_EQ(edge->stats().viewers, 3);
+  EXPECT_EQ(edge->stats().refused_for.of(Shortage::kProcessor), 5);
+}
+
+TEST_F(Admitting, OneWhoStopsWaitingCallsOthersOnlyIfAnotherEdgeHasRoom) {
+  start(1, 100, {.capacity = 1});
+  play(0);
+  world.run_for(1s);
+  std::vector<Client*> waiting;
+  for (Frame i = 1; i <= 6; ++i) waiting.push_back(&play(i * 5000));
+  world.run_for(1s);
+  const auto calls_after_one_leaves = [&] {
+    waiting.back()->close();
+    waiting.pop_back();
+    world.run_for(1s);
+    std::size_t calls = 0;
+    for (const Client* client : waiting) calls += client->told<wire::AskAgain>().size();
+    return calls;
+  };
+  directory.room_elsewhere = false;
+  EXPECT_EQ(calls_after_one_leaves(), 0);
+  directory.room_elsewhere = true;
+  EXPECT_EQ(calls_after_one_leaves(), 2);
+}
+
+TEST_F(Admitting, AVictimWhoHasLongWaitedIsSentRoundOnlyWhileSomeEdgeHasRoom) {
+  directory.spare = "other";
+  edge_host.machine().set_link(1e6, 100);  // It states too little for anybody.
+  start(1, 100, {.gauges = &edge_host.machine()});
+  world.run_for(2s);
+  const auto also_try = [this](Duration waited, const StudentId& student) {
+    wire::Play play = recovery(9, pass_at(9, student));
+    play.waited = waited;
+    const Client& victim = connect(play, student);
+    world.run_for(1s);
+    return victim.told<wire::Refused>().at(0).also_try;
+  };
+  EXPECT_EQ(also_try(10s, "ann"), "other");
+  directory.room_elsewhere = false;
+  EXPECT_EQ(also_try(0s, "bea"), "other");
+  EXPECT_EQ(also_try(10s, "cy"), "");
+}
+
 TEST_F(Admitting, ACrowdedEdgeTakesTheSeekOfOneWhoHasFoundNoOther) {
   start();
   directory.crowd = 1;

@@ -104,7 +104,11 @@ struct FakeDirectory : EdgeDirectory {
   bool knows_clock() const override { return has_heard_director; }
   bool others_have_room() const override { return room_elsewhere; }
   std::size_t crowded_from() const override { return crowd; }
+  Allowance allowance(Time) const override { return allowed; }
+  std::optional<Address> spare_edge(std::uint64_t) const override { return spare; }
 
+  Allowance allowed;
+  std::optional<Address> spare;
   std::size_t crowd = SIZE_MAX;
   bool room_elsewhere = true;
   bool has_heard_director = true;

@@ -141,5 +141,31 @@ TEST(Silences, AreTheNodesOwnOnlyIfNoClassOrStudentExplainsThem) {
   }
 }
 
+TEST(Silences, AreTheNodesOwnIfItsOneLectureIsWatchedFromManyNetworks) {
+  const auto extent_with = [](LinkId networks) {
+    return silence_of(16,
+                      [=](LinkId link) {
+                        return LinkWatch::Audience{0, link, link % networks};
+                      })
+        .extent;
+  };
+  EXPECT_EQ(extent_with(8), Silence::Extent::kAll);
+  EXPECT_EQ(extent_with(7), Silence::Extent::kFew);
+}
+
+TEST(Silences, TakeACampusForOneNetwork) {
+  struct Hosts : Paths {
+    using Paths::Paths;
+    std::string peer_host(LinkId link) const override { return hosts.at(link); }
+    std::vector<std::string> hosts{"10.20.1.1",     "10.20.200.9",      "10.200.1.1",
+                                   "2001:db8:1::1", "2001:db8:ffff::2", "2001:db9::1"};
+  } hosts(0);
+  const LinkWatch watch(hosts, {});
+  for (const LinkId first : {0, 3}) {
+    EXPECT_EQ(watch.network_of(first), watch.network_of(first + 1));
+    EXPECT_NE(watch.network_of(first), watch.network_of(first + 2));
+  }
+}
+
 }  // namespace
 }  // namespace convoy::testing

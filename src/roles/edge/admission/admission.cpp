@@ -172,7 +172,8 @@ Shortage Admission::book(Viewer& viewer) {
   if (owed && place.held_ && !grows(viewer)) return Shortage::kNone;
   if (!place.held_) {
     if (!owed && ceiling_ > 0 && places_taken_ >= ceiling_) return Shortage::kCeiling;
-    if (!owed && newcomers_ >= allowance_.newcomers) return Shortage::kProcessor;
+    if (!owed && newcomers_ + applicants_.size() >= allowance_.newcomers)
+      return Shortage::kProcessor;
     if (!owed && directory_.network_fails()) return Shortage::kLink;
     // A victim has nowhere better to be, whereas one who moves is playing.
     if (!victim && room_.guard() != Shortage::kNone) return room_.guard();
@@ -195,13 +196,14 @@ Shortage Admission::book(Viewer& viewer) {
   if (load.share() > level) return tightest;
   if (place.held_) return Shortage::kNone;
   hold_place(viewer, request);
-  if (!owed) ++newcomers_;
+  if (!owed) applicants_.insert(viewer.link);
   if (owed && request.intent == Intent::kRecovery) ++victims_;
   if (victim) zone_reserve_.add_victim(looked_, load.share() / static_cast<double>(places_taken_));
   return Shortage::kNone;
 }
 
 void Admission::hold_place(Viewer& viewer, const Viewer::Request& request) {
+  newcomers_ += applicants_.erase(viewer.link);
   free_place(viewer);
   viewer.place.held_ = true;
   viewer.place.work_ = work_of_sending(request.lecture, request.play.speed);
@@ -215,6 +217,7 @@ void Admission::move_place(Viewer& from, Viewer& to) {
 }
 
 void Admission::free_place(Viewer& viewer) {
+  applicants_.erase(viewer.link);
   if (!std::exchange(viewer.place.held_, false)) return;
   places_ -= std::exchange(viewer.place.work_, {});
   if (--places_taken_ == 0) places_ = {};  // Rounding errors end here.
@@ -224,7 +227,8 @@ void Admission::watch(Time now, const Viewer& viewer) {
   if (viewer.state() != Viewer::State::kMember) return room_.links().drop(viewer.link);
   if (!room_.links().would_watch(viewer.link)) return;
   room_.links().offer(now, viewer.link,
-                      {viewer.seat.stream()->group().lecture, hash_name(viewer.grant.student)});
+                      {viewer.seat.stream()->group().lecture, hash_name(viewer.grant.student),
+                       room_.links().network_of(viewer.link)});
 }
 
 bool Admission::look(Time now) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_set>
+
 #include "roles/edge/edge.h"
 #include "roles/edge/streams/key_frame_spacer.h"
 #include "roles/edge/streams/stream_table.h"
@@ -66,7 +68,9 @@ class Admission {
   KeyFrameSpacer spacer_{table_};
   ZoneReserve zone_reserve_;
   Allowance allowance_;
-  std::uint64_t newcomers_ = 0;  // Since the start.
+  std::uint64_t newcomers_ = 0;  // Admitted since the start.
+  // Newcomers who hold a place, and may yet be refused for want of a slot.
+  std::unordered_set<LinkId> applicants_;
   std::size_t places_taken_ = 0;
   std::size_t places_in_jam_ = SIZE_MAX;  // The fewest since the link jammed.
   Work places_;                           // Of all who hold one.

@@ -13,10 +13,16 @@ constexpr std::ptrdiff_t kMostCalls = 400;
 
 }  // namespace
 
+void WaitingList::forget(LinkId link) {
+  if (const auto entry = waiting_.extract(link); entry && entry.mapped().since <= counted_until_)
+    --counted_;
+}
+
 void WaitingList::call_some(Time now, bool has_time) {
   // Many leave straight after a refusal, with room or without.
+  counted_until_ = now - promise::kStart;
   const std::ptrdiff_t count = std::ranges::count_if(
-      waiting_, [now](const auto& each) { return each.second.since + promise::kStart <= now; });
+      waiting_, [this](const auto& each) { return each.second.since <= counted_until_; });
   const std::ptrdiff_t left = std::exchange(counted_, count) - count;
   if (!has_time) return;
   auto next = waiting_.upper_bound(last_called_);

@@ -16,8 +16,10 @@ class WaitingList {
   explicit WaitingList(Sender& sender) : sender_(sender) {}
 
   void add(Time now, Viewer& viewer) { waiting_.try_emplace(viewer.link, Entry{&viewer, now}); }
-  // It is admitted here, or has closed its connection.
+  // It is admitted here, or has closed its connection and may have been admitted elsewhere.
   void remove(LinkId link) { waiting_.erase(link); }
+  // It has left, which shows no room.
+  void forget(LinkId link);
   // Once in each of the edge's rounds.
   void call_some(Time now, bool has_time);
 
@@ -30,6 +32,7 @@ class WaitingList {
   Sender& sender_;
   std::map<LinkId, Entry> waiting_;
   std::ptrdiff_t counted_ = 0;
+  Time counted_until_ = Time::min();  // Those who came by then.
   LinkId last_called_ = 0;
 };
 

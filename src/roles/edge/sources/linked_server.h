@@ -52,6 +52,8 @@ struct LinkedServer {
 
   bool wanted() const { return listed || off_the_map; }
   bool retiring() const { return entry.draining || !wanted() || unready; }
+  // A sick one is let back when the others have no room, and victims may use it before.
+  bool backs_reserve() const { return (!entry.draining || entry.resting) && wanted() && !unready; }
   bool usable() const { return answering && !passed_over; }
   std::uint64_t taken_millislots() const { return used_millislots + promised_millislots; }
   std::uint64_t millislots_for_newcomers() const {

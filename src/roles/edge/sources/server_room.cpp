@@ -152,7 +152,7 @@ void ServerRoom::review(Time now) {
   for (auto& [address, server] : servers_) {
     if (!server.answering) continue;
     server.passed_over = server.unready && any_ready;
-    const bool counts = server.usable() && !(any_stays && server.retiring());
+    const bool counts = server.usable() && (server.backs_reserve() || !any_stays);
     pool.push_back(
         {static_cast<double>(server.taken_millislots()), counts ? server.total_millislots : 0.0});
   }

@@ -125,7 +125,7 @@ void Connections::on_close(LinkId link) {
   }
   admission_.free_place(*viewer);
   stop_waiting(*viewer);
-  waiting_list_.remove(link);
+  directory_.others_have_room() ? waiting_list_.remove(link) : waiting_list_.forget(link);
   std::erase(connections->second, viewer);
   if (connections->second.empty()) connections_by_student_.erase(connections);
   rota_.remove(*viewer);
@@ -348,9 +348,14 @@ void Connections::refuse(Time now, Viewer& viewer, const Denial& denial) {
                           !directory_.others_have_room();
   wire::Refused refused{request.play.request, reason, retry, short_of, everywhere, {}, cause};
   // Every edge keeps a small part of the reserve, and companions' routes all name the same few.
-  // While no stream server is up, each further edge would only cost a handshake in every round.
-  if (victim && reason == RefusalReason::kEdgeFull && cause != Cause::kNoStreamServer &&
-      !viewer.fed()) {
+  // While no stream server is up, each further edge would only cost a handshake in every round. So
+  // it would once the map has had time to show where room is left, and shows none.
+  const bool vain =
+      cause == Cause::kNoStreamServer ||
+      (short_of != Shortage::kNone && request.play.waited > promise::kRecovery &&
+       !directory_.others_have_room() &&
+       !directory_.refuge(now, request.group().routed(), request.lecture.frames, 0, 0));
+  if (victim && reason == RefusalReason::kEdgeFull && !vain && !viewer.fed()) {
     refused.also_try = directory_.spare_edge(mix(viewer.round, request.play.request)).value_or("");
   }
   sender_.tell(now, viewer, refused);
