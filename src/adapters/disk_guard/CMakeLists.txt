@@ -1,7 +1,8 @@
 # It runs inside other programs, so it takes no sanitizer, and none of the C library's wrappers.
 add_library(disk_guard MODULE preloaded.cpp)
-set_target_properties(disk_guard PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra;-U_FORTIFY_SOURCE"
-                                            LINK_OPTIONS "-s;-Wl,--as-needed")
+set_target_properties(
+  disk_guard PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra;-U_FORTIFY_SOURCE;-fno-sanitize=all"
+                        LINK_OPTIONS "-s;-Wl,--as-needed;-fno-sanitize=all")
 target_include_directories(disk_guard PRIVATE ${PROJECT_SOURCE_DIR}/src)
 
 set(image ${CMAKE_CURRENT_BINARY_DIR}/libdisk_guard.so)
