@@ -14,13 +14,14 @@ namespace {
 // Time to read a slide. In a short recording, a tenth of its length.
 constexpr double kMomentSeconds = 10;
 constexpr const char* kKeyFields =
-    "frame=best_effort_timestamp_time,width,height,sample_aspect_ratio,color_space,color_transfer,"
-    "color_primaries:frame_side_data=displaymatrix";
+    "frame=best_effort_timestamp_time,width,height,pix_fmt,sample_aspect_ratio,color_space,"
+    "color_transfer,color_primaries:frame_side_data=displaymatrix";
 
 // Key frames in a row that are alike.
 struct Stretch {
   Size size;
   Look look;
+  std::string format;  // As it is stored.
   std::size_t keys = 0;
   Span shown;
 };
@@ -29,7 +30,7 @@ Arguments key_frames_only() { return {"-skip_frame", "nokey"}; }
 
 void extend(std::vector<Stretch>& stretches, Stretch more) {
   if (stretches.empty() || stretches.back().size != more.size ||
-      stretches.back().look != more.look) {
+      stretches.back().look != more.look || stretches.back().format != more.format) {
     stretches.push_back(std::move(more));
   } else {
     stretches.back().keys += more.keys;
@@ -39,7 +40,10 @@ void extend(std::vector<Stretch>& stretches, Stretch more) {
 Stretch stretch_of(const nlohmann::json& frame, const Track& track) {
   Look look = look_of(frame, track.look.orientation);
   const Size size = shown_size(frame, look.orientation);
-  return {size, std::move(look), 1};
+  return {size, std::move(look),
+          fmt::format("{}x{} {}", frame.value("width", 0), frame.value("height", 0),
+                      frame.value("pix_fmt", "")),
+          1};
 }
 
 // One at a time, as every picture of a day may be a key frame.
@@ -67,7 +71,8 @@ struct PartRead {
 PartRead read_part(const Source& source, Span part) {
   constexpr double kRoundingSeconds = 0.002;
   const double origin = source.start_seconds;
-  const std::string from = part.begin == 0 ? "" : fmt::format("{:.6f}", origin + part.begin);
+  const std::string from =
+      part.begin == 0 ? "" : fmt::format("{:.6f}", origin + source.seek_for(part.begin));
   PartRead read;
   const auto take = [&](const nlohmann::json& frame) {
     const auto time = number_after(frame.value("best_effort_timestamp_time", ""), "");
@@ -185,6 +190,9 @@ void survey_pictures(Source& source, Warnings& warnings) {
     source.looks = {{look, {0, seconds}}};
     return;
   }
+  track.changes_format = std::ranges::any_of(stretches, [&](const Stretch& stretch) {
+    return stretch.format != stretches.front().format;
+  });
   const bool timed = find_times(source, stretches, seconds);
   const auto cut_out = [](const Stretch& stretch) { return stretch.shown.length() <= 0; };
   if (!std::ranges::all_of(stretches, cut_out)) std::erase_if(stretches, cut_out);

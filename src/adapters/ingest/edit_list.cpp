@@ -21,6 +21,7 @@ constexpr std::size_t kMostPassages = 1000;
 constexpr double kHeldSeconds = 0.002;
 // Lengths are rounded, so an edit may seem to go back by this much.
 constexpr double kRoundingSeconds = 0.005;
+constexpr double kNoticedShiftSeconds = 0.1;
 constexpr double kOne = 1 << 16;  // As a speed is stored.
 constexpr double kMaxSeconds = double{kMaxLectureFrames} / kFramesPerSecond;
 
@@ -190,6 +191,39 @@ bool is_ordinary(const std::vector<Edit>& edits) {
          (first + 1 == edits.end() && (first->speed == 1 || first->speed == 0));
 }
 
+// Of each picture on the track's own clock, in order, and then that of the last one's end.
+std::vector<double> picture_times(const fs::path& file, const Track& track,
+                                  double ticks_per_second) {
+  std::vector<double> times;
+  double last_length = 0;
+  ffprobe(file,
+          {"-ignore_editlist", "1", "-select_streams", std::to_string(track.stream), "-of",
+           "compact=p=0", "-show_entries", "packet=pts,duration"},
+          [&](std::string_view line) {
+            if (const auto ticks = number_after(line, "pts="))
+              times.push_back(*ticks / ticks_per_second);
+            last_length = number_after(line, "duration=").value_or(last_length);
+          });
+  std::ranges::sort(times);
+  if (!times.empty()) times.push_back(times.back() + last_length / ticks_per_second);
+  return times;
+}
+
+// FFmpeg cuts only between pictures. It moves the first after a cut, and all the others, back to
+// the cut, and keeps or drops the whole time of the last.
+bool cuts_a_still(const fs::path& file, const Track& track, const EditList& list) {
+  if (list.edits.empty() || !list.edits.back().from || is_mp4_in_fragments(file)) return false;
+  const std::vector<double> times = picture_times(file, track, list.track_ticks);
+  const auto within = [&](auto next) { return next != times.begin() && next != times.end(); };
+  const double from = *list.edits.back().from;
+  const auto first = std::ranges::lower_bound(times, from);
+  if (within(first) && *first - from > kNoticedShiftSeconds) return true;
+  const double to = from + list.edits.back().seconds;
+  const auto dropped = std::ranges::lower_bound(times, to);
+  return within(dropped) &&
+         *dropped - (dropped + 1 == times.end() ? to : dropped[-1]) > kNoticedShiftSeconds;
+}
+
 void copy_patched(const fs::path& from, const Patches& patches, const fs::path& to) {
   const File original(from, O_RDONLY);
   File copy(to, O_WRONLY | O_CREAT | O_TRUNC);
@@ -217,18 +251,20 @@ void follow_edit_lists(Source& source, const fs::path& scratch, Warnings& warnin
     if (!*chosen) continue;
     Track& track = **chosen;
     const bool picture = chosen == &source.picture;
-    const EditList list = movie.edits_of(track.id);
-    if (is_ordinary(list.edits)) continue;
+    EditList list = movie.edits_of(track.id);
+    if (is_ordinary(list.edits)) {
+      if (!picture || !cuts_a_still(source.file, track, list)) continue;
+      list.edits.back().speed = 1;
+    }
     Plan plan = is_mp4_in_fragments(source.file)
                     ? Plan{.obstacle = "is in a file of fragments"}
                     : plan_for(list, picture, first_time(source.file, track, list.track_ticks),
                                source.start_seconds);
-    track.edited = true;
     if (!plan.obstacle.empty()) {
-      warnings.push_back(fmt::format(
-          "the edit list of its {} {}, so it is not kept as a player would show it; export it anew",
-          picture ? "picture" : "sound", plan.obstacle));
-      continue;
+      throw std::runtime_error(
+          fmt::format("the edit list of its {} {}, so it cannot be kept as a player would show it; "
+                      "export it anew",
+                      picture ? "picture" : "sound", plan.obstacle));
     }
     track.passages = std::move(plan.passages);
     track.edits_end = plan.end;

@@ -10,7 +10,7 @@ namespace {
 constexpr int kTallestStandardDefinition = 576;
 // Every picture goes through each chain, as FFmpeg joins chains that skip some only by holding
 // the others' pictures in memory.
-constexpr std::size_t kMostChains = 4;
+constexpr std::size_t kMostChains = 8;
 
 bool is_hdr(const Colours& colours) {
   return colours.transfer == "arib-std-b67" || colours.transfer == "smpte2084";
@@ -61,12 +61,8 @@ Conversion conversion_of(const Colours& colours, Size shown, const std::string& 
 std::string chain_for(const Look& look, Size shown, Size canvas, const std::string& matrix) {
   if (look.orientation.sideways) std::swap(canvas.width, canvas.height);
   const Conversion conversion = conversion_of(look.colours, shown, matrix);
-  return fmt::format(
-      "scale=w='max(2,2*round(min({0},{1}*dar+1)/2-0.01))':"
-      "h='max(2,2*round(min({1},{0}/dar+1)/2-0.01))':eval=frame:flags=bicubic{2},"
-      "pad={0}:{1}:-1:-1:eval=frame{3},setsar=1,format=yuv420p{4}",
-      canvas.width, canvas.height, conversion.scaling, conversion.filters,
-      look.orientation.filters);
+  return fmt::format("{}{},setsar=1,format=yuv420p{}", between_bars(canvas, conversion.scaling),
+                     conversion.filters, look.orientation.filters);
 }
 
 struct Chain {
@@ -76,7 +72,15 @@ struct Chain {
 
 }  // namespace
 
-Fitting fit_pictures(const Source& source, Size canvas, Warnings& warnings) {
+std::string between_bars(Size canvas, const std::string& scaling) {
+  return fmt::format(
+      "scale=w='max(2,2*round(min({0},{1}*dar+1)/2-0.01))':"
+      "h='max(2,2*round(min({1},{0}/dar+1)/2-0.01))':eval=frame:flags=bicubic{2},"
+      "pad={0}:{1}:-1:-1:eval=frame",
+      canvas.width, canvas.height, scaling);
+}
+
+Fitting fit_pictures(const Source& source, Size canvas) {
   const Size shown = source.picture->shown;
   // Both usual matrices are kept, as converting one to the other takes longer than the encoding.
   const bool all_601 = std::ranges::all_of(source.looks, [&](const auto& each) {
@@ -94,13 +98,9 @@ Fitting fit_pictures(const Source& source, Size canvas, Warnings& warnings) {
   std::ranges::stable_sort(chains, std::ranges::greater(),
                            [](const Chain& chain) { return total_length(chain.shown); });
   if (chains.size() > kMostChains) {
-    Spans wrong;
-    for (; chains.size() > kMostChains; chains.pop_back()) {
-      wrong.insert(wrong.end(), chains.back().shown.begin(), chains.back().shown.end());
-    }
-    warnings.push_back(
-        fmt::format("its colours and its orientation change in more than {} ways, and are wrong {}",
-                    kMostChains, describe_spans(joined(std::move(wrong)))));
+    throw std::runtime_error(
+        fmt::format("its colours and its orientation change in more than {} ways; export it anew",
+                    kMostChains));
   }
   if (chains.size() > 1) {
     fitting.filters = fmt::format("split={}", chains.size());

@@ -68,12 +68,12 @@ Spans shown_spans(const Passages& passages, const Spans& read) {
   return joined(std::move(shown));
 }
 
-std::string picture_cutting(const Passages& passages) {
+std::string during_passages(const Passages& passages) {
   Spans kept;
   for (const Passage& passage : passages) {
     kept.push_back({passage.read.begin - kRoundingSeconds, last_moment(passage)});
   }
-  return kept.empty() ? "" : fmt::format("select='{}',", during(kept));
+  return kept.empty() ? "1" : during(kept);
 }
 
 std::string picture_retiming(const Passages& passages) {

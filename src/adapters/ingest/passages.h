@@ -22,9 +22,10 @@ double shown_at(const Passages& passages, double read_at);
 // Without what is cut out.
 Spans shown_spans(const Passages& passages, const Spans& read);
 
-// Filters for pictures, each of which ends in a comma. The first drops all that are cut out. The
-// second gives them the times of shown_at(), so the last before a passage is shown until its first.
-std::string picture_cutting(const Passages& passages);
+// An expression of FFmpeg's, which is 0 for a picture that is cut out.
+std::string during_passages(const Passages& passages);
+// Filters that end in a comma. They give pictures the times of shown_at(), so the last before a
+// passage is shown until its first.
 std::string picture_retiming(const Passages& passages);
 // A graph for sound at 48 kHz that has no gaps. It keeps its pitch, and blanks are silent. There
 // must be passages.

@@ -17,6 +17,31 @@ constexpr double kNoticedLateSeconds = 0.5;
 // x264 begins with the decoder's buffer 90% full, and when it is short of bits keeps it half full.
 constexpr double kFreshBufferShare = 0.4;
 
+// FFmpeg works for the output that is furthest behind, and meanwhile holds in memory all that the
+// others are given. One that waits for a picture would so have every repeat of a still slide made
+// at once. So only the rungs may ever be behind: the others get their first picture no later, and
+// their clocks are this far ahead until they are written.
+constexpr int kAheadSeconds = 1'000'000;
+
+std::string set_ahead() {
+  return fmt::format("settb=AVTB,setpts=PTS+{}", kAheadSeconds * 1'000'000LL);
+}
+
+Arguments side_output(const char* label, const std::string& time_base) {
+  return {"-map",           label,     "-fps_mode",         "passthrough",
+          "-enc_time_base", time_base, "-output_ts_offset", std::to_string(-kAheadSeconds),
+          "-threads",       "1"};
+}
+
+// The deinterlacer cannot follow a change of format, so pictures are first brought to one.
+std::string deinterlacing(const Track& track) {
+  if (!track.interlaced) return "";
+  if (!track.changes_format) return "yadif,";
+  Size size{track.shown.width + track.shown.width % 2, track.shown.height + track.shown.height % 2};
+  if (track.look.orientation.sideways) std::swap(size.width, size.height);
+  return between_bars(size, ":interl=1,format=yuv422p10le") + ",setsar=1,yadif,";
+}
+
 double seconds_of(Frame frame) { return static_cast<double>(frame) / kFramesPerSecond; }
 
 // From the canvas to [rung0], [rung1]... The lower ones are made of the standard one, which has
@@ -50,19 +75,18 @@ PictureFiles::PictureFiles(const fs::path& folder, std::size_t rungs)
   }
 }
 
-PicturePass::PicturePass(const Source& source, const std::vector<Rung>& ladder, Frame key_interval,
-                         Warnings& warnings)
+PicturePass::PicturePass(const Source& source, const std::vector<Rung>& ladder, Frame key_interval)
     : source_(source),
       ladder_(ladder),
       key_interval_(key_interval),
       canvas_(std::ranges::max(ladder, {}, [](const Rung& rung) { return rung.size.width; }).size) {
-  Fitting fitting = fit_pictures(source, canvas_, warnings);
+  Fitting fitting = fit_pictures(source, canvas_);
   fitting_ = std::move(fitting.filters);
   matrix_ = std::move(fitting.matrix);
 }
 
-// Its outputs are [seen], every decoded picture, [captioned], those with closed captions, [rung0],
-// [rung1]... and for a part of the recording [seams]. All but the rungs are on the lecture's clock.
+// Its outputs are [seen], every decoded picture, [captioned], the first and those with closed
+// captions, [rung0], [rung1]... and for a part of the recording [seams].
 std::string PicturePass::graph(Piece piece) const {
   const Track& track = *source_.picture;
   std::string own_pictures;
@@ -70,19 +94,21 @@ std::string PicturePass::graph(Piece piece) const {
   if (piece.end != source_.frames)
     own_pictures += fmt::format("trim=end={},", seconds_of(piece.end));
   std::string graph = fmt::format(
-      "[0:{}]split[all][count];[count]{}crop=2:2:0:0:exact=1,split[seen][marked];"
-      "[marked]{}{}sidedata=select:A53_CC,scale=16:16,format=yuv420p[captioned];",
-      track.stream, own_pictures, picture_cutting(track.passages),
+      "[0:{0}]split[all][count];[count]{1}crop=2:2:0:0:exact=1,split[timed][marked];"
+      "[timed]{2}[seen];[marked]sidedata=delete:A53_CC:enable='not({3})',"
+      "sidedata=select:A53_CC:enable=n,{4}scale=16:16,format=yuv420p,{2}[captioned];",
+      track.stream, own_pictures, set_ahead(), during_passages(track.passages),
       picture_retiming(track.passages));
-  graph += fmt::format("[all]{}{}fps={}:eof_action=pass,tpad=stop=-1:stop_mode=clone,",
-                       track.interlaced ? "yadif," : "", picture_retiming(track.passages),
-                       kFramesPerSecond);
+  // At the input's end FFmpeg makes all of the last picture's repeats at once. In `fifo` they wait
+  // while they still share its pixels.
+  graph += fmt::format("[all]{}{}fps={}:eof_action=pass,tpad=stop=-1:stop_mode=clone,fifo,",
+                       deinterlacing(track), picture_retiming(track.passages), kFramesPerSecond);
   if (piece != whole()) {
     graph += fmt::format(
         "trim=start_pts={0}:end_pts={1}+1,split[inner][edges];"
-        "[edges]select='eq(pts,{0})+eq(pts,{1})',"
-        "scale={2}:{3}:flags=neighbor+bitexact+accurate_rnd,format=yuv420p[seams];[inner]",
-        piece.first, piece.end, canvas_.width, canvas_.height);
+        "[edges]select='eq(n,0)+eq(pts,{1})',"
+        "scale={2}:{3}:flags=neighbor+bitexact+accurate_rnd,format=yuv420p,{4}[seams];[inner]",
+        piece.first, piece.end, canvas_.width, canvas_.height, set_ahead());
   }
   graph += fmt::format("trim=end_pts={},{}", piece.end, fitting_);
   // FFmpeg would fill the time before a late picture with that picture, out of step with the sound.
@@ -116,8 +142,10 @@ Arguments PicturePass::arguments(Piece piece, const fs::path& folder, std::size_
   const PictureFiles files(folder, rungs());
   Arguments arguments{"-max_error_rate", "1", "-autorotate", "0"};
   // Starting the filters afresh at a new size would drop the picture that they hold, which in a
-  // screen capture may stand for minutes. The deinterlacer cannot go on without it.
-  if (!source_.picture->interlaced) append(arguments, {"-reinit_filter:v", "0"});
+  // screen capture may stand for minutes. The deinterlacer needs it for a change that is
+  // unforeseen.
+  if (!source_.picture->interlaced || source_.picture->changes_format)
+    append(arguments, {"-reinit_filter:v", "0"});
   append(arguments, source_.input_from(seconds_of(piece.first) - kRunUpSeconds, threads));
   // They may be longer than an argument can be.
   const fs::path script = folder / "picture.filters";
@@ -131,16 +159,18 @@ Arguments PicturePass::arguments(Piece piece, const fs::path& folder, std::size_
     append(arguments, {"-threads", std::to_string(threads)});
     append(arguments, {"-f", "h264", output_name(files.pictures[rung])});
   }
-  append(arguments, {"-map", "[seen]", "-fps_mode", "passthrough", "-enc_time_base", "1/1000"});
+  append(arguments, side_output("[seen]", "1/1000"));
   append(arguments, {"-c:v", "wrapped_avframe", "-f", "framecrc", output_name(files.times)});
-  append(arguments,
-         {"-map", "[captioned]", "-fps_mode", "passthrough", "-enc_time_base", "1/1000"});
-  append(arguments, {"-c:v", "libx264", "-preset", "ultrafast", "-threads", "1"});
+  append(arguments, side_output("[captioned]", "1/1000"));
+  append(arguments, {"-c:v", "libx264", "-preset", "ultrafast"});
   append(arguments, {"-f", "matroska", output_name(files.captioned)});
   if (piece != whole()) {
-    append(arguments, {"-map", "[seams]", "-fps_mode", "passthrough", "-threads", "1"});
+    append(arguments, side_output("[seams]", fmt::format("1/{}", kFramesPerSecond)));
     append(arguments, {"-f", "framemd5", output_name(files.seams)});
   }
+  // As an output, sound with a gap would be behind.
+  if (source_.sound && source_.clock_may_jump)
+    append(arguments, {"-filter_complex", fmt::format("[0:{}]anullsink", source_.sound->stream)});
   return arguments;
 }
 

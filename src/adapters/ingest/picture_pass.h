@@ -21,8 +21,8 @@ struct PictureFiles {
   std::vector<std::filesystem::path> pictures;  // H.264, Annex B. One for each rung.
   // The time of each picture that was decoded, in FFmpeg's `framecrc` format.
   std::filesystem::path times;
-  // Tiny copies of the pictures that carry closed captions, at their times. The renditions drop and
-  // repeat pictures, so they cannot carry them.
+  // Tiny copies of the first picture and of those that carry closed captions, at their times. The
+  // renditions drop and repeat pictures, so they cannot carry them.
   std::filesystem::path captioned;
   // Not for a whole recording: a hash of the picture at `first`, and one of that at `end`.
   std::filesystem::path seams;
@@ -31,15 +31,14 @@ struct PictureFiles {
 class PicturePass {
  public:
   // Both must outlive it.
-  PicturePass(const Source& source, const std::vector<Rung>& ladder, Frame key_interval,
-              Warnings& warnings);
+  PicturePass(const Source& source, const std::vector<Rung>& ladder, Frame key_interval);
 
   const Source& source() const { return source_; }
   std::size_t rungs() const { return ladder_.size(); }
   Frame key_interval() const { return key_interval_; }
   Piece whole() const { return {0, source_.frames}; }
 
-  // For FFmpeg, which may be given more outputs after them. It writes the filters into `folder`.
+  // For FFmpeg. It writes the filters into `folder`.
   Arguments arguments(Piece piece, const std::filesystem::path& folder, std::size_t threads) const;
   Arguments encoder(Piece piece, const Rung& rung) const;
   // All that decides what it makes of the source.

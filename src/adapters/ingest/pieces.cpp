@@ -75,6 +75,13 @@ std::string hash_of(Frame frame, const fs::path& seams) {
   return hash;
 }
 
+Frame frames_in(const fs::path& picture) {
+  double frames = 0;
+  ffprobe(picture, {"-count_packets", "-show_entries", "stream=nb_read_packets"},
+          [&](std::string_view line) { frames = number_after(line, "packets=").value_or(frames); });
+  return static_cast<Frame>(frames);
+}
+
 class Pieces {
  public:
   Pieces(const PicturePass& pass, const fs::path& folder, Progress progress)
@@ -176,6 +183,7 @@ class Pieces {
     const Piece piece = pieces_[number];
     const fs::path folder = folder_ / std::to_string(number);
     fs::create_directory(folder);
+    const PictureFiles files(folder, pass_.rungs());
     // One thread each does the most with a core. More only fill cores that would be idle.
     const std::size_t threads =
         std::clamp<std::size_t>(crew_.cores / std::min(at_once(), pieces_.size()), 1, kMostThreads);
@@ -183,10 +191,13 @@ class Pieces {
       if (pass_.met_damage(ffmpeg(pass_.arguments(piece, folder, threads), piece.end - piece.first,
                                   [&](double done) { advance(number, done); })))
         return false;
+      // Where FFmpeg starts its filters afresh it drops what they hold, and only a later picture
+      // fills the hole.
+      if (frames_in(files.pictures.back()) != piece.end - piece.first) return false;
     } catch (const std::runtime_error&) {
       return false;  // It may be for beginning in the middle. If not, the whole gives the reason.
     }
-    pack(PictureFiles(folder, pass_.rungs()), file_of(number));
+    pack(files, file_of(number));
     fs::remove_all(folder);
     return true;
   }
@@ -218,8 +229,8 @@ std::vector<Piece> cut_into_pieces(const Source& source, Frame key_interval) {
   // Two key frames in a row must differ in a number that x264 makes 0 and 1 in turn.
   const Frame step = std::max<Frame>(key_interval, 2);
   std::vector<Piece> pieces{{0, source.frames}};
-  for (const double key : source.entries) {
-    const double earliest = (key + 2 * kRunUpSeconds) * kFramesPerSecond;
+  for (const KeyFrame& key : source.entries) {
+    const double earliest = (key.shown_at + 2 * kRunUpSeconds) * kFramesPerSecond;
     const double seam = std::ceil(earliest / step) * step;
     if (seam + shortest / 2.0 > source.frames) break;
     if (seam < pieces.back().first + shortest) continue;

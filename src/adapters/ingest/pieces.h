@@ -13,8 +13,8 @@ std::vector<Piece> cut_into_pieces(const Source& source, Frame key_interval);
 // Makes in `folder` what a pass over the whole would, with one file of closed captions for each
 // piece in `captioned`. `beside` runs meanwhile, on one of the cores.
 //
-// False if pieces cannot stand in for the whole: one of them met damage, or two neighbours decoded
-// the picture at their seam differently.
+// False if pieces cannot stand in for the whole: one of them met damage or lacks frames, or two
+// neighbours decoded the picture at their seam differently.
 bool make_in_pieces(const PicturePass& pass, const std::filesystem::path& folder,
                     const std::filesystem::path& captioned, const std::function<void()>& beside,
                     const Progress& progress);

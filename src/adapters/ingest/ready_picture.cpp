@@ -64,9 +64,8 @@ Arguments without_remarks() {
 // gives them out. So a stream with our own is one that players are known to take.
 std::string own_key_outline(const Source& source, const Rung& rung, Frame key_interval,
                             const fs::path& file) {
-  Warnings given_by_the_real_pass;
   const std::vector<Rung> ladder{rung};
-  const PicturePass pass(source, ladder, key_interval, given_by_the_real_pass);
+  const PicturePass pass(source, ladder, key_interval);
   Arguments arguments{
       "-f", "lavfi", "-i",
       fmt::format("color=s={}x{}:r={}", rung.size.width, rung.size.height, kFramesPerSecond)};

@@ -116,7 +116,7 @@ void help_with_recording(const Source& source, Frame key_interval, const fs::pat
   const std::vector<Rung> ladder = choose_ladder(source, not_its_business);
   const std::vector<Rung> rungs =
       still_to_encode(ladder, find_ready_picture(source, ladder, key_interval, folder));
-  help_with_pieces(PicturePass(source, rungs, key_interval, not_its_business), folder);
+  help_with_pieces(PicturePass(source, rungs, key_interval), folder);
 }
 
 Recording make_recording(const Source& source, Frame key_interval, const fs::path& folder,

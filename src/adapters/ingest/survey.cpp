@@ -47,9 +47,9 @@ Spans gaps_in(const Spans& spans, double shortest) {
 
 struct Scan {
   ProgramResult result;
-  double overlap = 0;        // The most sound that has one time, in seconds.
-  Spans zeros;               // In the sound's packets.
-  std::vector<double> keys;  // Of the picture. None if its clock ever stands still or goes back.
+  double overlap = 0;          // The most sound that has one time, in seconds.
+  Spans zeros;                 // In the sound's packets.
+  std::vector<KeyFrame> keys;  // Of the picture. None if its clock ever stands still or goes back.
 };
 
 // Asks FFmpeg itself, so that the times are those that it will use when it converts.
@@ -61,7 +61,7 @@ Scan scan_packets(Source& source) {
     append(arguments, {"-map", fmt::format("0:{}", track->stream)});
     // After a cut the clock goes back, behind packets that are only decoded, and a copy would raise
     // its times to theirs. So packets are numbered in place of that clock, from far below 0.
-    if (track->edited) {
+    if (!track->passages.empty()) {
       append(arguments, {fmt::format("-bsf:{}", output), "setts=pts=PTS:dts=N-1e9"});
     }
     ++output;
@@ -85,6 +85,7 @@ Scan scan_packets(Source& source) {
   if (source.sound) {
     const int stream = source.picture ? 1 : 0;
     source.sound_read = timeline.spans(stream);
+    source.long_sound_packets = timeline.long_packets(stream);
     source.sound_spans = shown_spans(source.sound->passages, source.sound_read);
     scan.zeros = shown_spans(source.sound->passages, timeline.zeros(stream));
     for (const Pile& pile : timeline.piles(stream)) {
@@ -179,7 +180,8 @@ void close_clock_jumps(Source& source, const RawPackets& raw, Warnings& warnings
 // copy in one format has the time of its samples. Nothing if the format never changes.
 std::optional<Source> survey_evened_sound(const Source& source, const Headers& headers,
                                           const fs::path& scratch, Warnings& warnings) {
-  if (source.picture || !source.subtitles.empty() || source.sound->edited) return std::nullopt;
+  if (source.picture || !source.subtitles.empty() || !source.sound->passages.empty())
+    return std::nullopt;
   // A clock that shows gaps is a real one, except in Ogg, where it counts each take's samples.
   if (headers.format != "ogg" && !gaps_in(source.sound_spans, kNoticedGapSeconds).empty()) {
     return std::nullopt;
@@ -300,8 +302,7 @@ void warn_of_late_tracks(const Source& source, const Headers& headers, const Sca
 bool can_be_entered(const Source& source, const Headers& headers) {
   const bool indexed = headers.format == "matroska,webm" ||
                        (headers.format.starts_with("mov,") && !is_mp4_in_fragments(source.file));
-  return indexed && source.picture && !source.picture->edited && source.picture->passages.empty() &&
-         !source.damaged;
+  return indexed && source.picture && source.picture->passages.empty() && !source.damaged;
 }
 
 void warn_of_gaps(const Source& source, Warnings& warnings) {
@@ -318,12 +319,26 @@ void warn_of_gaps(const Source& source, Warnings& warnings) {
 Arguments Source::input_from(double seconds, std::size_t decoders) const {
   Arguments arguments{"-dts_delta_threshold", fmt::format("{}", longest_gap_seconds)};
   append(arguments, {"-threads", std::to_string(decoders)});
-  if (seconds > 0) {
-    append(arguments, {"-copyts", "-start_at_zero", "-noaccurate_seek", "-ss",
-                       fmt::format("{:.6f}", seconds)});
+  if (const double seek = seek_for(seconds); seek > 0) {
+    append(arguments,
+           {"-copyts", "-start_at_zero", "-noaccurate_seek", "-ss", fmt::format("{:.6f}", seek)});
   }
   append(arguments, input_arguments(file));
   return arguments;
+}
+
+// In Matroska it goes by the key frames of the first picture track, whichever is wanted. In MP4 it
+// goes by the times of decoding, and a key frame that ends a still slide may be decoded at its
+// beginning.
+double Source::seek_for(double seconds) const {
+  constexpr double kRoundingSeconds = 0.002;
+  // FFmpeg seeks this much earlier in Matroska, if pictures are stored out of order.
+  constexpr double kReorderingSeconds = 3.0 / 23;
+  const auto next = std::ranges::upper_bound(entries, seconds, {}, &KeyFrame::shown_at);
+  if (next == entries.begin()) return 0;
+  const double seek =
+      std::min(seconds, std::prev(next)->shown_at + kReorderingSeconds + kRoundingSeconds);
+  return next == entries.end() ? seek : std::clamp(next->decoded_at - kRoundingSeconds, 0.0, seek);
 }
 
 std::size_t Source::processes() const {
@@ -340,7 +355,7 @@ Spans Source::parts() const {
   constexpr double kShortestSeconds = 60;
   const double length = std::max(kShortestSeconds, frames / kMostParts / kFramesPerSecond);
   Spans parts{{0, kAnyGapSeconds}};
-  for (const double entry : entries) {
+  for (const auto& [entry, decoded_at] : entries) {
     if (entry < parts.back().begin + length) continue;
     parts.back().end = entry;
     parts.push_back({entry, kAnyGapSeconds});
@@ -376,6 +391,7 @@ Source survey(const fs::path& file, TrackChoice choice, const fs::path& scratch,
                 .subtitles = headers.subtitles,
                 .chapters = headers.chapters,
                 .start_seconds = headers.start_seconds,
+                .clock_may_jump = headers.clock_may_jump,
                 .longest_gap_seconds = kAnyGapSeconds,
                 .crew = crew};
   if (source.picture && source.picture->shown.width == 0) {

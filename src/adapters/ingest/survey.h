@@ -19,6 +19,8 @@ struct Source {
   std::vector<Track> subtitles;
   std::vector<Mark> chapters;
   double start_seconds = 0;  // Where the lecture begins, on the file's own clock.
+  // FFmpeg mends such a clock by all the tracks that it reads, so each pass must read both.
+  bool clock_may_jump = false;
   // FFmpeg closes any gap in the file's clock that is longer than this.
   double longest_gap_seconds = 0;
   // Where each track has packets, on the lecture's clock.
@@ -28,10 +30,11 @@ struct Source {
   Spans pictures_read;
   Spans picture_beginnings;
   Spans sound_read;
+  Spans long_sound_packets;
   double first_key_seconds = 0;              // No picture can be relied on before then.
   std::vector<std::pair<Look, Span>> looks;  // Of the picture, one after another.
-  // The times of the key frames from which it can be read, in order. None if it must be read whole.
-  std::vector<double> entries;
+  // The key frames from which it can be read, in order. None if it must be read whole.
+  std::vector<KeyFrame> entries;
   std::size_t picture_packets = 0;
   Frame frames = 0;  // To the end of the longer one.
   bool damaged = false;
@@ -42,6 +45,8 @@ struct Source {
   Arguments input() const { return input_from(0, threads); }
   // The same from a key frame at or before that time, which needs `entries` if it is above 0.
   Arguments input_from(double seconds, std::size_t decoders) const;
+  // The time that FFmpeg must be asked for, to reach such a key frame.
+  double seek_for(double seconds) const;
   // Up to a few stretches from one entry to another, which cover any time, to look through side by
   // side. They depend on the recording alone.
   Spans parts() const;

@@ -103,13 +103,14 @@ void Timeline::read_line(std::string_view line) {
     ++stream.piles.back().hidden;
     stream.piles.back().seconds += packet->length;
   }
-  if (packet->key && (stream.keys.empty() || span.begin > stream.keys.back())) {
-    stream.keys.push_back(span.begin);
+  if (packet->key && (stream.keys.empty() || span.begin > stream.keys.back().shown_at)) {
+    stream.keys.push_back({span.begin, packet->decoded_at});
   }
   ++stream.packets;
   stream.latest = packet->decoded_at;
   stream.content += packet->length;
   extend(stream.spans, span);
+  if (span.length() > kLongSeconds) stream.long_packets.push_back(span);
   if (packet->zeros) extend(stream.zeros, span);
   extend(stream.beginnings, {span.begin, std::min(span.end, span.begin + kBeginningSeconds)});
 }
@@ -122,6 +123,10 @@ Spans Timeline::spans(int stream) const {
   return streams_.contains(stream) ? joined(streams_.at(stream).spans) : Spans{};
 }
 
+Spans Timeline::long_packets(int stream) const {
+  return streams_.contains(stream) ? streams_.at(stream).long_packets : Spans{};
+}
+
 Spans Timeline::zeros(int stream) const {
   return streams_.contains(stream) ? joined(streams_.at(stream).zeros) : Spans{};
 }
@@ -130,8 +135,8 @@ double Timeline::first_key(int stream) const {
   return streams_.contains(stream) ? streams_.at(stream).first_key.value_or(0) : 0;
 }
 
-std::vector<double> Timeline::keys(int stream) const {
-  return streams_.contains(stream) ? streams_.at(stream).keys : std::vector<double>{};
+std::vector<KeyFrame> Timeline::keys(int stream) const {
+  return streams_.contains(stream) ? streams_.at(stream).keys : std::vector<KeyFrame>{};
 }
 
 double Timeline::content(int stream) const {

@@ -45,10 +45,16 @@ struct Pile {
   double seconds = 0;                                     // The sum of their lengths.
 };
 
+struct KeyFrame {
+  double shown_at = 0;
+  double decoded_at = 0;
+};
+
 // When each stream of a file has something, read from the lines of FFmpeg's `framecrc` format.
 class Timeline {
  public:
   static constexpr double kBeginningSeconds = 1;
+  static constexpr double kLongSeconds = 0.3;
 
   void read_line(std::string_view line);
 
@@ -56,6 +62,8 @@ class Timeline {
   Spans spans(int stream) const;
   // The same, with no more of each packet than its beginning.
   Spans beginnings(int stream) const;
+  // Its packets that are said to last over `kLongSeconds`, one by one.
+  Spans long_packets(int stream) const;
   // Where its packets are all zeros.
   Spans zeros(int stream) const;
   std::vector<Pile> piles(int stream) const;
@@ -64,13 +72,14 @@ class Timeline {
   double content(int stream) const;
   // The time of its first packet that decodes alone, or 0.
   double first_key(int stream) const;
-  // The times of all such packets that are shown, in order.
-  std::vector<double> keys(int stream) const;
+  // All such packets that are shown, in order.
+  std::vector<KeyFrame> keys(int stream) const;
 
  private:
   struct Stream {
     Spans spans;
     Spans beginnings;
+    Spans long_packets;
     Spans zeros;
     double latest = std::numeric_limits<double>::lowest();
     std::vector<Pile> piles;
@@ -78,7 +87,7 @@ class Timeline {
     std::size_t packets = 0;
     double content = 0;
     std::optional<double> first_key;
-    std::vector<double> keys;
+    std::vector<KeyFrame> keys;
   };
 
   PacketListing listing_;

@@ -22,14 +22,14 @@ struct Track {
   std::string codec;
   std::string language;
   std::optional<double> seconds;
-  std::string mix;      // A filter that makes stereo of sound for which FFmpeg has no rule.
-  bool edited = false;  // Its edit list is more than a late start and one plain cut.
-  Passages passages;
+  std::string mix;       // A filter that makes stereo of sound for which FFmpeg has no rule.
+  Passages passages;     // If its edit list is more than FFmpeg can follow.
   double edits_end = 0;  // With any blank after the passages.
   // The rest is for pictures.
   Size shown;  // Upright, with square pixels.
   bool interlaced = false;
-  Look look;  // At its beginning.
+  bool changes_format = false;  // Its key frames differ in how their pixels are laid out.
+  Look look;                    // At its beginning.
 };
 
 // Where a chapter begins, on the file's own clock.

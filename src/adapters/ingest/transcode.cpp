@@ -77,6 +77,17 @@ Spans held_like(Spans decoded, const Spans& packets) {
   return joined(std::move(decoded));
 }
 
+// A container may stretch a packet of sound over the pause that follows it.
+Spans with_pauses(const Spans& decoded, const Spans& long_packets) {
+  constexpr double kRoundingSeconds = 0.005;
+  Spans all = decoded;
+  for (const Span& packet : long_packets) {
+    const Span beginning{packet.begin, packet.begin + 2 * kRoundingSeconds};
+    if (missing_from({beginning}, decoded, kRoundingSeconds).empty()) all.push_back(packet);
+  }
+  return joined(std::move(all));
+}
+
 // False if nothing is missing.
 bool report_loss(std::string_view kind, const Passages& passages, const Spans& wanted,
                  const Spans& decoded, Warnings& warnings, double held_until = 0) {
@@ -115,23 +126,20 @@ class SoundPasses {
         times_(folder / "sound.times"),
         encoded_(source.sound ? folder / "sound.mp4" : fs::path()) {}
 
-  // Of the first pass. Every packet keeps its time. FFmpeg starts its filters afresh when the sound
+  // The first pass. Every packet keeps its time. FFmpeg starts its filters afresh when the sound
   // changes format, so those that count samples must wait for a second pass.
-  Arguments outputs() const {
-    if (!source_.sound) return {};
-    Arguments arguments = decoded_sound_options(*source_.sound);
-    append(arguments, {"-f", "matroska", output_name(decoded_)});
-    append(arguments, sound_options(*source_.sound));
-    append(arguments, {"-ac", "1", "-c:a", "pcm_u8", "-f", "framecrc", output_name(times_)});
-    return arguments;
-  }
-
-  // The first pass, with no picture.
   void decode(const Progress& progress) const {
     if (!source_.sound) return;
     Arguments arguments{"-max_error_rate", "1"};
     append(arguments, source_.input());
-    append(arguments, outputs());
+    append(arguments, decoded_sound_options(*source_.sound));
+    append(arguments, {"-f", "matroska", output_name(decoded_)});
+    append(arguments, sound_options(*source_.sound));
+    append(arguments, {"-ac", "1", "-c:a", "pcm_u8", "-f", "framecrc", output_name(times_)});
+    if (source_.picture && source_.clock_may_jump) {
+      append(arguments, {"-map", fmt::format("0:{}", source_.picture->stream)});
+      append(arguments, {"-c", "copy", "-copyinkf", "-f", "null", "-"});
+    }
     ffmpeg(arguments, source_.frames, progress);
   }
 
@@ -139,7 +147,8 @@ class SoundPasses {
     if (!source_.sound) return;
     const Passages& passages = source_.sound->passages;
     const Timeline decoded = timeline_in(times_);
-    lost_some_ = report_loss("sound", passages, source_.sound_read, decoded.spans(0), warnings_);
+    lost_some_ = report_loss("sound", passages, source_.sound_read,
+                             with_pauses(decoded.spans(0), source_.long_sound_packets), warnings_);
     warn_of_crowded_sound(decoded, warnings_);
     retime_sound(decoded_, passages);
     encode_sound(decoded_, source_.frames, encoded_, progress, warnings_);
@@ -178,7 +187,7 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
     sound.decode(part_of(progress, 0, share));
     sound.encode(part_of(progress, share, 1));
   } else {
-    const PicturePass pass(source, ladder, key_interval, warnings);
+    const PicturePass pass(source, ladder, key_interval);
     const fs::path captioned = folder / kClosedCaptionsFolder;
     fs::create_directory(captioned);
     const bool cut = gains_by_pieces(source, key_interval);
@@ -187,9 +196,7 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
       sound.encode(part_of({}, 0, 1));
     };
     if (!cut || !make_in_pieces(pass, folder, captioned, all_the_sound, progress)) {
-      Arguments arguments = pass.arguments(pass.whole(), folder, source.threads);
-      // FFmpeg mends a clock that jumps by all the tracks that it reads. Such a file is never cut.
-      if (!cut) append(arguments, sound.outputs());
+      const Arguments arguments = pass.arguments(pass.whole(), folder, source.threads);
       damaged |=
           pass.met_damage(ffmpeg(arguments, source.frames, part_of(progress, 0, cut ? 1 : share)));
       fs::remove_all(captioned);
@@ -197,7 +204,10 @@ Transcoded transcode(const Source& source, const std::vector<Rung>& ladder, Fram
       fs::rename(files.captioned, captioned / "whole.mkv");
     }
     explained = check_pictures(source, files.times, warnings);
-    if (!cut) sound.encode(part_of(progress, share, 1));
+    if (!cut) {
+      sound.decode({});
+      sound.encode(part_of(progress, share, 1));
+    }
   }
   const bool flawed_picture = damaged || explained;
   warnings.insert(warnings.end(), sound.warnings().begin(), sound.warnings().end());

@@ -16,6 +16,7 @@ std::string kind_of(const std::string& message) {
       {"it is cut short", "cut_short"},
       {"several recordings end to end", "several_takes"},
       {"cannot decode most", "undecodable"},
+      {"export it anew", "export_again"},
       {"subtitle track", "captions"},
       {"cues in language", "captions"},
       {"chapter", "chapters"},

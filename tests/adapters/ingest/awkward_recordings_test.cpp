@@ -226,6 +226,11 @@ TEST_F(AwkwardRecordingTest, InterlacedAndVerySlowPicturesAreOrdinary) {
   EXPECT_NEAR(add(talk("slides.mp4", 12, "-vf fps=1/4")).recording.frames, 300, 2);
 }
 
+TEST_F(AwkwardRecordingTest, AFirstPacketOfSoundThatIsSaidToLastLongIsNoLoss) {
+  add(make("a.mp4",
+           "-f lavfi -i testsrc2=s=32x32:r=2:d=4 -f lavfi -i sine=r=8000:d=4 -use_editlist 0"));
+}
+
 TEST_F(AwkwardRecordingTest, LostPacketsCostOnlyTheirOwnTime) {
   const std::string whole = read_file(talk("whole.ts", 9, "-c:v libx264"));
   convert(join("late.ts", "", whole.substr(188 * 20)));

@@ -126,15 +126,22 @@ TEST_F(ChangingPicturesTest, EachPartHasTheColoursThatItWouldHaveAlone) {
   expect_parts(in_mp4(hdr + ordinary + hdr), {mapped, plain, mapped});
 }
 
-TEST_F(ChangingPicturesTest, MoreKindsOfColourThanCanBeKeptAreNamed) {
+TEST_F(ChangingPicturesTest, EightKindsOfColourAreKeptAndMoreAreRefused) {
+  const std::string hdr = part("32x32", kHdr);
+  const Corners mapped = converted(in_mp4(hdr)).front();
   std::string parts;
   for (const std::string primaries : {"bt709", "smpte431", "smpte432", "bt2020"}) {
-    const std::string each =
-        part("32x32", fmt::format("{} -color_primaries {}", kOrdinary, primaries));
-    parts += each + each;
+    for (const std::string matrix : {"bt709", "smpte240m"}) {
+      const std::string each = part("32x32", fmt::format("{} -color_primaries {} -colorspace {}",
+                                                         kOrdinary, primaries, matrix));
+      if (primaries == "bt2020" && matrix != "bt709") {
+        EXPECT_THAT(converted(in_mp4(parts + hdr)).back(), Pointwise(DoubleNear(12), mapped));
+        EXPECT_EQ(warnings, Warnings());
+      }
+      parts += each + each;
+    }
   }
-  converted(in_mp4(parts + part("32x32", kHdr)));
-  EXPECT_THAT(warnings, ::testing::ElementsAre(HasSubstr("are wrong from 0:03 to 0:04")));
+  expect_refusal({.file = in_mp4(parts + hdr)}, "change in more than 8 ways");
 }
 
 }  // namespace

@@ -137,6 +137,27 @@ TEST_F(EditListTest, ASlideThatBeganBeforeItsPassageIsShownInIt) {
   EXPECT_THAT(warnings, IsEmpty());
 }
 
+constexpr const char* kSlideEvery4Seconds = "-vf select='not(mod(n,120))' -fps_mode vfr -bf 0";
+
+TEST_F(EditListTest, TheOnlyCutMayBeginWithinASlide) {
+  convert(edited({{6, 6}}, kSlideEvery4Seconds));
+  EXPECT_THAT(seen, ElementsAre(4, 4, 4, 4, 8, 8, 8, 8, 8, 8, 8, 8));
+  EXPECT_EQ(heard, halves_of({{6, 6}}));
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
+TEST_F(EditListTest, TheOnlyCutMayEndWithinASlide) {
+  convert(edited({{4, 5}}, kSlideEvery4Seconds));
+  EXPECT_THAT(seen, ElementsAre(4, 4, 4, 4, 4, 4, 4, 4, 8, 8));
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
+TEST_F(EditListTest, TheOnlyCutMayLieWithinOneSlide) {
+  convert(edited({{9, 2}}, kSlideEvery4Seconds));
+  EXPECT_THAT(seen, ElementsAre(8, 8, 8, 8));
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
 TEST_F(EditListTest, ABlankIsBlackAndSilent) { expect_as_listed({{6, 2}, {kNothing, 2}, {16, 2}}); }
 
 TEST_F(EditListTest, BlanksAtEitherEndAreLeftOut) {
@@ -161,10 +182,8 @@ TEST_F(EditListTest, AHeldPictureIsSilent) {
   EXPECT_THAT(warnings, IsEmpty());
 }
 
-TEST_F(EditListTest, APartThatPlaysBackwardsDrawsAWarning) {
-  convert(edited({{1, 2}, {8, 2, -1}}));
-  EXPECT_THAT(warnings, ElementsAre(HasSubstr("picture plays a part backwards"),
-                                    HasSubstr("sound plays a part backwards")));
+TEST_F(EditListTest, APartThatPlaysBackwardsIsRefused) {
+  expect_refusal({.file = edited({{1, 2}, {8, 2, -1}})}, "picture plays a part backwards");
 }
 
 }  // namespace

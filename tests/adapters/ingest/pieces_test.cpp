@@ -62,7 +62,7 @@ class PiecesTest : public IngestTest {
     fs::remove_all(work);
     fs::create_directory(work);
     Converted result;
-    Source source = survey(file, {}, work, result.warnings, crew);
+    Source source = survey(file, tracks, work, result.warnings, crew);
     source.threads = 1;
     const Transcoded files = transcode(
         source, {choose_ladder(source, result.warnings).front()}, kKeyInterval, work,
@@ -99,12 +99,14 @@ class PiecesTest : public IngestTest {
     return cut;
   }
 
+  TrackChoice tracks;
   PiecesInMemory store;
   const Crew with_store{.store = &store};
 };
 
 TEST(Cutting, PiecesBeginSoonAfterAKeyFrameOfTheSourceAndNoneIsTiny) {
-  const Source source{.entries = {0, 10, 21.7, 30, 50, 75}, .frames = 80 * kFramesPerSecond};
+  const Source source{.entries = {{0}, {10}, {21.7}, {30}, {50}, {75}},
+                      .frames = 80 * kFramesPerSecond};
   EXPECT_THAT(cut_into_pieces(source, 50),
               ElementsAre(Piece{0, 600}, Piece{600, 1300}, Piece{1300, 2000}));
   EXPECT_THAT(cut_into_pieces({.frames = source.frames}, 50), ElementsAre(Piece{0, 2000}));
@@ -112,7 +114,7 @@ TEST(Cutting, PiecesBeginSoonAfterAKeyFrameOfTheSourceAndNoneIsTiny) {
 
 TEST(Cutting, ADayHasNoMorePiecesThanAStudioTakes) {
   Source source{.frames = kMaxLectureFrames};
-  for (Frame frame = 0; frame < source.frames; ++frame) source.entries.push_back(frame / 25.0);
+  for (Frame frame = 0; frame < source.frames; ++frame) source.entries.push_back({frame / 25.0});
   const std::vector<Piece> pieces = cut_into_pieces(source, 1);
   EXPECT_THAT(pieces, SizeIs(::testing::AllOf(::testing::Gt(400), ::testing::Le(kMostPieces))));
   for (const Piece& piece : pieces) EXPECT_EQ(piece.first % 2, 0);
@@ -134,6 +136,42 @@ TEST_F(PiecesTest, ASlideStandsAcrossSeams) {
                                     ",select='not(between(t,20,45))' -fps_mode passthrough -g 1 "
                                     "-output_ts_offset 7.013"),
                   3);
+}
+
+TEST_F(PiecesTest, AKeyFrameThatIsDecodedBeforeItsSlideEndsIsNoEntry) {
+  expect_as_whole(
+      make("a.mp4", counting("10", 46) +
+                        ",select='lt(mod(t,11),1)' -fps_mode passthrough -g 10 -sc_threshold 0"),
+      2);
+}
+
+TEST_F(PiecesTest, ASecondPictureTrackIsEnteredAtItsOwnKeyFrames) {
+  tracks.picture = 2;
+  expect_as_whole(
+      make("a.mkv", counting("5", 33) + " -map 0 -map 0 -g:0 2 -g:1 95 -sc_threshold 0"), 2);
+}
+
+TEST_F(PiecesTest, AnInterlacedPictureMayChangeItsFormatAtASeam) {
+  const auto part = [&](int seconds, const std::string& filters) {
+    return read_file(
+        make("part.h264", counting("25", seconds) + filters +
+                              " -flags +ildct+ilme -top 1 -bf 0 -g 50 -sc_threshold 0"));
+  };
+  write_file(scratch / "parts.h264", part(20, ",scale=32:32") + part(20, ",scale=64:32") +
+                                         part(11, ",scale=64:32,format=yuv422p10le"));
+  expect_as_whole(make("a.mov", "-r 25 -i " + (scratch / "parts.h264").string() + " -c copy"), 3);
+}
+
+TEST_F(PiecesTest, APieceThatLacksFramesIsNotUsed) {
+  // FFmpeg starts its filters afresh where the pictures themselves say that they are turned.
+  const fs::path level = make("level.h264", counting("25", 20) + " -bf 0 -g 50 -sc_threshold 0");
+  write_file(scratch / "parts.h264",
+             read_file(level) +
+                 read_file(make(
+                     "turned.h264",
+                     "-c copy -bsf:v h264_metadata=display_orientation=insert:rotate=180", level)));
+  const fs::path file = make("a.mp4", "-r 25 -i " + (scratch / "parts.h264").string() + " -c copy");
+  expect_alike(convert(file, with_store), convert(file, {}));
 }
 
 TEST_F(PiecesTest, ALatePictureIsBlackOnlyUntilItBegins) {
@@ -189,10 +227,10 @@ TEST_F(PiecesTest, AFileWithFalseKeyFramesIsConvertedWhole) {
   write_file(file, bytes.replace(bytes.rfind("stss"), 4, "free"));
   Warnings warnings;
   Source source = survey(file, {}, scratch, warnings);
-  source.entries = {0, 20};
+  source.entries = {{0, 0}, {20, 20}};
   const std::vector<Rung> ladder = choose_ladder(source, warnings);
-  EXPECT_FALSE(make_in_pieces(PicturePass(source, ladder, kKeyInterval, warnings), scratch, scratch,
-                              [] {}, {}));
+  EXPECT_FALSE(
+      make_in_pieces(PicturePass(source, ladder, kKeyInterval), scratch, scratch, [] {}, {}));
 }
 
 TEST_F(PiecesTest, DamageIsReportedAsForTheWhole) {

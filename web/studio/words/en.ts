@@ -135,6 +135,8 @@ export const en = {
     several_takes:
       "The file holds several recordings. Upload each by itself, or export them as one MP4.",
     undecodable: "Most of the recording cannot be read. Export it again as an MP4.",
+    export_again:
+      "The file has edits or changes of colour that cannot be followed. Export it again as an MP4.",
     too_long: "The recording is too long to prepare. Upload it in parts.",
     damaged: "Parts of the recording are damaged or missing. Watch it before you release it.",
     gaps: "In places, picture or sound was not recorded.",

@@ -143,6 +143,8 @@ export const es: Words = {
     several_takes:
       "El archivo contiene varias grabaciones. Súbelas por separado o expórtalas como un solo MP4.",
     undecodable: "No se puede leer la mayor parte de la grabación. Expórtala de nuevo como MP4.",
+    export_again:
+      "El archivo tiene ediciones o cambios de color que no se pueden seguir. Expórtalo de nuevo como MP4.",
     too_long: "La grabación es demasiado larga. Súbela por partes.",
     damaged: "Hay partes dañadas o que faltan. Mira la grabación antes de publicarla.",
     gaps: "En algunos momentos no se grabó la imagen o el sonido.",

@@ -143,6 +143,8 @@ export const pt: Words = {
     several_takes:
       "O arquivo contém várias gravações. Envie cada uma separadamente ou exporte-as como um só MP4.",
     undecodable: "Não é possível ler a maior parte da gravação. Exporte-a de novo como MP4.",
+    export_again:
+      "O arquivo tem edições ou mudanças de cor que não podem ser seguidas. Exporte-o de novo como MP4.",
     too_long: "A gravação é longa demais. Envie-a em partes.",
     damaged: "Há partes danificadas ou faltando. Assista à gravação antes de publicar.",
     gaps: "Em alguns trechos, a imagem ou o som não foi gravado.",
