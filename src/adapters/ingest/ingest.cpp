@@ -236,7 +236,7 @@ void help_to_ingest(const IngestRequest& request, const std::filesystem::path& s
 
 Ingested amend(const Storage& storage, LectureId id, const IngestRequest& request,
                const Progress& progress) {
-  const Lecture old = storage.describe(id);
+  Lecture old = storage.describe(id);
   require_not_binned(old);
   Changes changes(storage, request);
   if (request.file.empty()) {
@@ -247,6 +247,7 @@ Ingested amend(const Storage& storage, LectureId id, const IngestRequest& reques
   }
   Lecture lecture = storage.change(id, changes.draft(), [&](Lecture& latest) {
     require_not_binned(latest);
+    old = latest;
     changes.apply(latest);
   });
   if (progress && !request.file.empty()) progress(1);

@@ -63,6 +63,13 @@ std::string read_text(const fs::path& file, std::size_t max_bytes, const std::st
   boost::split(lines, text, boost::is_any_of("\n"));
   for (std::size_t line = 0; line < lines.size(); ++line) {
     if (is_utf8(lines[line]) && lines[line].find('\0') == std::string::npos) continue;
+    // UTF-16 with no mark has one at each line's end, and never three in a row.
+    if (const auto zeros = std::ranges::count(text, '\0');
+        zeros != 0 &&
+        (zeros + 1 < std::ssize(lines) || boost::contains(text, std::string(3, '\0')))) {
+      throw std::runtime_error(
+          fmt::format("line {} is not text: the file is of another kind, or damaged", line + 1));
+    }
     throw NotUtf8(fmt::format("line {} is not UTF-8; save the file as UTF-8", line + 1));
   }
   return text;

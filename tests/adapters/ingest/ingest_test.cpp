@@ -293,5 +293,10 @@ TEST_F(IngestTest, AnOutputThatFfmpegCouldNotFinishIsAFailure) {
       ::testing::ThrowsMessage<std::exception>(HasSubstr("No space left")));
 }
 
+TEST_F(IngestTest, AVideoThatIsGivenAsCaptionsIsSaidToBeNoText) {
+  const fs::path file = ordinary("a.mp4");
+  expect_refusal({.file = file, .captions = {{.language = "en", .file = file}}}, "is not text");
+}
+
 }  // namespace
 }  // namespace convoy::media

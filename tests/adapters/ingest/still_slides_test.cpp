@@ -30,7 +30,7 @@ class StillSlideTest : public IngestTest, public ::testing::WithParamInterface<S
 TEST_P(StillSlideTest, TakesNoMemoryForItsLength) {
   const Still& still = GetParam();
   const fs::path file =
-      make(still.file, fmt::format("-f lavfi -i color=s=416x234:r=25:d=1 {}-preset ultrafast "
+      make(still.file, fmt::format("-f lavfi -i color=s=416x236:r=25:d=1 {}-preset ultrafast "
                                    "-threads 1 -fps_mode passthrough {}",
                                    still.inputs, still.options));
   const long before = peak_mib();
