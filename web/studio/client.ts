@@ -102,6 +102,14 @@ interface Attempt {
   body: string;
 }
 
+/** What a teacher who publishes or removes a lecture must have seen. Its texts may have changed. */
+export const reachOf: Facet = ({ owner, courses, release, recording }) => [
+  owner,
+  courses,
+  release,
+  recording,
+];
+
 const isRefusal = (error: unknown, code: string): boolean =>
   error instanceof Refusal && error.code === code;
 
@@ -197,7 +205,7 @@ export class Client {
     return changed;
   }
 
-  private async latest({ id }: Lecture): Promise<Lecture> {
+  async latest({ id }: Lecture): Promise<Lecture> {
     return JSON.parse(await this.ask("GET", `studio/lectures/${id}`)) as Lecture;
   }
 

@@ -1,9 +1,9 @@
 import { formatDate, LANGUAGE } from "../player/words/words.js";
 import { exactTime, readChapters, readTime, writeChapters } from "./chapter-text.js";
-import { type Edit, type Lecture, Refusal } from "./client.js";
+import { type Edit, type Lecture, reachOf, Refusal } from "./client.js";
 import { Figures } from "./figures.js";
 import { LectureForm } from "./lecture-form.js";
-import { askFirst, clearNotice, sayTrouble } from "./notices.js";
+import { askFirst, clearNotice, sayTrouble, Unsaved } from "./notices.js";
 import {
   offerFile,
   outcomeOf,
@@ -47,7 +47,6 @@ function fillRelease(lecture: Lecture): void {
   const { kind } = releaseOf(lecture);
   part<HTMLInputElement>(`[value=${kind}]`).checked = true;
   field("at").value = kind === "at" ? localTime(new Date(lecture.release!)) : "";
-  field("at").required = kind === "at";
 }
 
 function fillTrim({ trim, frames }: Lecture): void {
@@ -93,6 +92,8 @@ export class Editor {
   private trackBases = new Map<string, Lecture>();
   /** Caption files whose change is under way. */
   private readonly sentFiles = new Set<File | undefined>();
+  /** By lecture, the forms whose saves failed after it was left. */
+  private readonly drafts = new Map<number, Partial<Forms>>();
   private readonly figures: Figures;
   private readonly preview: Preview;
 
@@ -109,7 +110,6 @@ export class Editor {
     onSubmit("#captions", () => this.addCaptions());
     part("#release").oninput = ({ target }) => {
       if (target === field("at")) part<HTMLInputElement>("[value=at]").checked = true;
-      field("at").required = part<HTMLInputElement>("[value=at]").checked;
     };
     for (const bound of ["first", "end"]) {
       part(`#${bound}-here`).onclick = () => (field(bound).value = exactTime(this.preview.frame));
@@ -129,7 +129,12 @@ export class Editor {
     part("#back").onclick = () => this.askIfUnsaved(() => this.close());
   }
 
-  get unsaved(): boolean {
+  /** Something typed would be lost with the page. */
+  get atStake(): boolean {
+    return this.unsaved || this.drafts.size > 0;
+  }
+
+  private get unsaved(): boolean {
     if (part("#editor").hidden) return false;
     const file = field("captions").files![0];
     if (file && !this.sentFiles.has(file)) return true;
@@ -150,6 +155,27 @@ export class Editor {
     this.showRecording();
     part("#back").focus();
     scrollTo(0, 0);
+    this.resumeDrafts();
+    void this.catchUp();
+  }
+
+  private resumeDrafts(): void {
+    if (part("#editor").hidden) return;
+    for (const [name, failed] of Object.entries(this.drafts.get(this.lecture.id) ?? {}))
+      this.forms[name as keyof Forms].resume(failed);
+    this.drafts.delete(this.lecture.id);
+  }
+
+  /** The list may be some seconds old. The page itself tells of an outage. */
+  private async catchUp(): Promise<void> {
+    const { forms } = this;
+    part("#editor").ariaBusy = "true";
+    const latest = await this.page.client.latest(this.lecture).catch(() => undefined);
+    if (forms !== this.forms) return;
+    part("#editor").ariaBusy = "false";
+    if (!latest || BigInt(latest.revision) <= BigInt(this.lecture.revision)) return;
+    this.trackBases = new Map();
+    this.offer(latest);
   }
 
   /** The list's changes may have been under way when the lecture was opened. */
@@ -225,17 +251,38 @@ export class Editor {
     value: Edit[Name],
     textOf: (changed: Lecture) => string = () => WORDS.saved,
   ): void {
-    const change = this.forms[name].sending((basis) => {
+    const [form, { id }] = [this.forms[name], this.lecture];
+    const change = form.sending((basis) => {
       const edit = (): Promise<Lecture> =>
         this.page.client.edit(basis, { [name]: value }, (lecture) => lecture[name]);
       return name === "chapters" ? this.preview.showing(basis.id, "", edit) : edit();
     });
-    this.act(change, textOf);
+    const changeOrKeep = async (): Promise<Lecture> => {
+      this.keepDraft(id, name, undefined);
+      try {
+        return await change();
+      } catch (error) {
+        if (form === this.forms[name] && !part("#editor").hidden) throw error;
+        this.keepDraft(id, name, form);
+        throw new Unsaved(error);
+      }
+    };
+    this.act(changeOrKeep, textOf);
+  }
+
+  /** With no form, it forgets that one's draft. */
+  private keepDraft(id: number, name: keyof Forms, form: LectureForm | undefined): void {
+    const kept = { ...this.drafts.get(id), [name]: form };
+    if (!form) delete kept[name];
+    if (Object.keys(kept).length > 0) this.drafts.set(id, kept);
+    else this.drafts.delete(id);
+    this.resumeDrafts();
   }
 
   private saveRelease(): void {
     const { value } = part<HTMLInputElement>("[name=release]:checked");
     if (value !== "at") return this.save("release", value);
+    if (!field("at").reportValidity()) return;
     const time = new Date(field("at").value);
     const save = (): void => this.save("release", time.toISOString().replace(".000", ""));
     if (time.getTime() > Date.now()) save();
@@ -252,7 +299,7 @@ export class Editor {
     const { lecture, page } = this;
     this.close();
     this.act(
-      () => page.client.edit(lecture, edit),
+      () => page.client.edit(lecture, edit, reachOf),
       () => text,
     );
   }

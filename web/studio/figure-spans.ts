@@ -6,8 +6,7 @@ export type Span<Total = number> = Record<"from_s" | "to_s", number> &
 /** Null where too few students have watched. */
 export type ToldSpan = Span<number | null>;
 
-export const secondsWatched = (span: ToldSpan): number =>
-  (span.watched ?? 0) * (span.to_s - span.from_s);
+const secondsWatched = (span: ToldSpan): number => (span.watched ?? 0) * (span.to_s - span.from_s);
 
 /** The parts of them between those seconds. */
 export function clip(spans: ToldSpan[], from: number, to: number): ToldSpan[] {

@@ -2,7 +2,7 @@ import { FRAMES_PER_SECOND } from "../player/core/protocol.js";
 import { formatTime } from "../player/ui/time.js";
 import { LANGUAGE } from "../player/words/words.js";
 import type { Lecture } from "./client.js";
-import { clip, gather, secondsWatched, SERIES, type Span, type ToldSpan } from "./figure-spans.js";
+import { clip, gather, SERIES, type Span, type ToldSpan } from "./figure-spans.js";
 import { offerFile, type Page, part, setText, WORDS } from "./page.js";
 
 // With more, each would be too thin to see.
@@ -45,8 +45,11 @@ export class Figures {
       .ask("GET", `studio/lectures/${lecture.id}/figures`)
       .catch(() => undefined);
     if (text === undefined || lecture !== this.lecture) return;
-    const { hidden, spans } = JSON.parse(text) as { hidden: boolean; spans: ToldSpan[] };
-    const seconds = spans.reduce((sum, span) => sum + secondsWatched(span), 0);
+    const {
+      hidden,
+      spans,
+      watched_s: seconds = 0,
+    } = JSON.parse(text) as { hidden: boolean; spans: ToldSpan[]; watched_s?: number };
     // Those who finish would dwarf all who leave before.
     const last = spans.find(({ to_s }) => to_s >= lecture.frames / FRAMES_PER_SECOND);
     const finished = typeof last?.left === "number" ? countText(last.left) : WORDS.notShown;

@@ -8,6 +8,8 @@ export class LectureForm {
   private saved = "";
   /** The values of each save that is under way. */
   private readonly sent: string[] = [];
+  /** Puts back what the fields held at the latest save. */
+  private retype = (): void => undefined;
 
   constructor(
     private readonly selector: string,
@@ -30,11 +32,23 @@ export class LectureForm {
   sending(change: (basis: Lecture) => Promise<Lecture>): () => Promise<Lecture> {
     const values = this.values();
     this.sent.push(values);
+    const typed = [...part<HTMLFormElement>(this.selector).elements].map((element) => {
+      const { value, checked } = element as HTMLInputElement;
+      return () => Object.assign(element, { value, checked });
+    });
+    this.retype = () => typed.forEach((restore) => restore());
     return async () => {
       this.basis = await change(this.basis).finally(() => this.sent.shift());
       this.saved = values;
       return this.basis;
     };
+  }
+
+  /** Takes up a save that failed after its form was left, but never over what has been typed since. */
+  resume(failed: LectureForm): void {
+    if (this.sent.length > 0 || this.unsaved) return;
+    [this.basis, this.saved] = [failed.basis, failed.saved];
+    failed.retype();
   }
 
   private show(lecture: Lecture): void {

@@ -1,6 +1,6 @@
 import { formatTime } from "../player/ui/time.js";
 import { formatDate } from "../player/words/words.js";
-import type { Lecture, Overview } from "./client.js";
+import { type Lecture, type Overview, reachOf } from "./client.js";
 import { askFirst } from "./notices.js";
 import { reorder } from "./order.js";
 import { type Page, part, releaseOf, setText, showList, WORDS } from "./page.js";
@@ -83,7 +83,7 @@ export class LectureList {
     part(".release", row).hidden = release.kind === "now";
     part(".release", row).onclick = () =>
       page.act(
-        () => page.client.edit(lecture, { release: "now" }).then(() => WORDS.released),
+        () => page.client.edit(lecture, { release: "now" }, reachOf).then(() => WORDS.released),
         lecture.title,
       );
     part(".edit", row).onclick = () => this.edit(lecture);

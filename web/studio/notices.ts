@@ -9,7 +9,15 @@ const QUOTED_LETTERS = 20;
 
 let fading = 0;
 
+/** The trouble of a save whose form has been left, and keeps its text. */
+export class Unsaved extends Error {
+  constructor(readonly reason: unknown) {
+    super();
+  }
+}
+
 export function wordsFor(error: unknown): string {
+  if (error instanceof Unsaved) return `${wordsFor(error.reason)} ${WORDS.draftKept}`;
   if (!(error instanceof Refusal)) return WORDS.findings.unavailable;
   if (error.code === "long_title") {
     const letters = [...error.detail];

@@ -36,7 +36,7 @@ class TeachersPage implements Page {
     lookIfDue();
     window.onbeforeunload = (event) => {
       const atStake =
-        this.uploads.sending || this.editor.unsaved || (this.unfinished > 0 && !answered);
+        this.uploads.sending || this.editor.atStake || (this.unfinished > 0 && !answered);
       if (!atStake || SIGNED_OUT.aborted) return;
       event.preventDefault();
       allowAnotherAnswer();
@@ -66,9 +66,8 @@ class TeachersPage implements Page {
   private async look(): Promise<void> {
     this.editor.showOwnChanges();
     try {
-      const overview = await this.client.overview();
+      const overview = await this.uploads.look(() => this.client.overview());
       this.lookedAt = performance.now();
-      this.uploads.show(overview);
       this.lectures.show(overview);
       part("#course").hidden = !part("#editor").hidden;
       setText(part("#outage"), "");

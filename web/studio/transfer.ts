@@ -5,6 +5,7 @@ import { SteadyFile } from "./steady-file.js";
 
 const CHUNK_BYTES = 64 << 20;
 const RETRY_MS = 2000;
+const PASSING = ["unavailable", "conflict"];
 // A connection that dies in silence reports nothing for minutes.
 const STALLED_MS = 45_000;
 
@@ -48,20 +49,33 @@ export class Transfer {
     this.id = begun[0];
     while (!this.cancelled.signal.aborted) {
       const endpoint = this.client.address("uploads");
-      const refusal = await this.attempt(endpoint);
+      let refusal = await this.attempt(endpoint);
       if (!refusal) return;
+      const pause = delay(RETRY_MS);
+      if (PASSING.includes(refusal.code) && !this.interrupted)
+        refusal = (await Promise.race([this.missing(), pause])) ?? refusal;
       // Somebody may have cancelled an upload since it was listed.
       if (tried < begun.length && ["other_file", "not_found"].includes(refusal.code)) {
         [this.id, this.sent, this.checked] = [begun[++tried], 0, 0];
         continue;
       }
       if (refusal.code === "other_file") throw new Refusal("file_changed");
-      if (!["unavailable", "conflict"].includes(refusal.code)) throw refusal;
+      if (refusal.code === "not_found" && this.id) throw new Refusal("upload_deleted");
+      if (!PASSING.includes(refusal.code)) throw refusal;
       this.interrupted = true;
       this.onChange();
       this.client.passOver(endpoint);
-      await delay(RETRY_MS);
+      await pause;
     }
+  }
+
+  /** A studio that refuses a part may close the connection before its answer is read. */
+  private async missing(): Promise<Refusal | undefined> {
+    if (!this.id) return undefined;
+    return this.client.ask("GET", `uploads/${this.id}`).then(
+      () => undefined,
+      (refusal: Refusal) => (refusal.code === "not_found" ? refusal : undefined),
+    );
   }
 
   /** The last one makes the upload a lecture, so all must prove to be of one file first. */

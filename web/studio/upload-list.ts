@@ -6,11 +6,12 @@ import { Transfer } from "./transfer.js";
 // A browser has six connections to a host, and edits and the preview need some.
 const MOST_AT_ONCE = 2;
 
-/** A file that was chosen on this page. It has a row until it is stored whole, or dismissed. */
+/** A file that was chosen on this page. It has a row until a studio lists it as whole, or it is dismissed. */
 interface Choice {
   key: number;
   transfer: Transfer;
   refusal?: string;
+  stored?: boolean;
 }
 
 /** It has one of the two, or both. */
@@ -31,6 +32,7 @@ function stateOf({ choice, upload }: Row): [text: string, share?: number] {
   if (upload?.state === "converting")
     return [WORDS.converting(percent(upload.progress)), upload.progress];
   if (upload && upload.state !== "receiving") return [WORDS[upload.state]];
+  if (choice?.stored) return [WORDS.waiting];
   if (!choice) return [WORDS.unfinished, upload!.offset / upload!.length];
   const { sent, file, interrupted } = choice.transfer;
   const share = sent / (file.size || 1);
@@ -39,7 +41,7 @@ function stateOf({ choice, upload }: Row): [text: string, share?: number] {
 
 /** None where nothing is lost that this page cannot send again. */
 function questionBeforeDiscarding({ choice, upload }: Row, name: string): string | undefined {
-  if (upload && converts(upload)) return WORDS.deleteUpload(name);
+  if (choice?.stored || (upload && converts(upload))) return WORDS.deleteUpload(name);
   return !choice && upload?.state === "receiving" ? WORDS.deleteUnfinished(name) : undefined;
 }
 
@@ -63,21 +65,30 @@ export class UploadList {
       void this.send([...(event.dataTransfer?.files ?? [])]);
     };
     page.client.signedOut.addEventListener("abort", () => {
-      for (const transfer of this.transfers) transfer.cancel();
+      for (const choice of this.choices) if (!choice.refusal) this.forget(choice);
     });
   }
 
   get sending(): boolean {
-    return this.transfers.length > 0;
+    return [...this.choices].some(({ refusal, stored }) => !refusal && !stored);
   }
 
   /** Something is about to change. */
   get busy(): boolean {
-    return this.sending || Boolean(this.overview?.uploads.some(converts));
+    return this.transfers.length > 0 || Boolean(this.overview?.uploads.some(converts));
   }
 
-  show(overview = this.overview!): void {
-    this.overview = overview;
+  /** Only an overview that was asked for after a file's last byte can stand in for its row. */
+  async look(ask: () => Promise<Overview>): Promise<Overview> {
+    const stored = [...this.choices].filter((choice) => choice.stored);
+    this.overview = await ask();
+    for (const choice of stored) this.choices.delete(choice);
+    this.show();
+    return this.overview;
+  }
+
+  private show(): void {
+    const overview = this.overview!;
     const own: Row[] = [...this.choices].map((choice) => ({
       choice,
       upload: overview.uploads.find(({ id }) => !choice.refusal && id === choice.transfer.id),
@@ -126,7 +137,9 @@ export class UploadList {
   private async run(choice: Choice): Promise<void> {
     try {
       await choice.transfer.run(this.begunLike(choice.transfer.file));
-      void this.page.refresh().then(() => this.forget(choice));
+      choice.stored = true;
+      this.show();
+      void this.page.refresh();
     } catch (error) {
       choice.refusal = `${WORDS.notUploaded} ${wordsFor(error)}`;
       this.show();

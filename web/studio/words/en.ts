@@ -63,6 +63,7 @@ export const en = {
   // One lecture.
   back: "← All lectures",
   unsaved: "Some of your changes are not saved. Each part has its own button to save it.",
+  draftKept: "What you entered is kept, under Edit.",
   leaveUnsaved: "Leave without saving",
   shared:
     "Other courses show this lecture too. Every change but its release applies to them as well.",
@@ -158,6 +159,7 @@ export const en = {
     conflict: "Not done, because it has changed meanwhile. Open it again from the list to see how.",
     twin_chapters: "Two chapters begin at the same time.",
     bad_language: "Write the language as a code, such as en or pt-BR.",
+    upload_deleted: "Somebody has deleted this upload on another page.",
     file_changed: "The file has changed or moved since you chose it. Choose it again.",
     invalid: "That cannot be saved.",
     bad_time: "Write a time such as 12:30 or 1:05:00.",

@@ -68,6 +68,7 @@ export const es: Words = {
   back: "← Todas las clases",
   unsaved:
     "Algunos de tus cambios no están guardados. Cada parte tiene su propio botón para guardarla.",
+  draftKept: "Lo que escribiste se conserva, en Editar.",
   leaveUnsaved: "Salir sin guardar",
   shared:
     "Otros cursos también muestran esta clase. Todo cambio, salvo la publicación, les afecta también.",
@@ -167,6 +168,7 @@ export const es: Words = {
       "No se ha hecho, porque ha cambiado mientras tanto. Vuelve a abrirlo desde la lista para ver cómo.",
     twin_chapters: "Dos capítulos empiezan en el mismo momento.",
     bad_language: "Escribe el idioma como un código, por ejemplo es o pt-BR.",
+    upload_deleted: "Alguien ha eliminado esta subida desde otra página.",
     file_changed: "El archivo ha cambiado o se ha movido desde que lo elegiste. Elígelo de nuevo.",
     invalid: "No se puede guardar.",
     bad_time: "Escribe un tiempo como 12:30 o 1:05:00.",

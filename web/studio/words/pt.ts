@@ -68,6 +68,7 @@ export const pt: Words = {
   back: "← Todas as aulas",
   unsaved:
     "Algumas das suas mudanças não foram salvas. Cada parte tem seu próprio botão para salvar.",
+  draftKept: "O que você digitou foi mantido, em Editar.",
   leaveUnsaved: "Sair sem salvar",
   shared:
     "Outros cursos também mostram esta aula. Toda mudança, exceto a publicação, vale para eles também.",
@@ -167,6 +168,7 @@ export const pt: Words = {
       "Não foi feito, porque isso mudou nesse meio-tempo. Abra de novo pela lista para ver como.",
     twin_chapters: "Dois capítulos começam no mesmo momento.",
     bad_language: "Escreva o idioma como um código, por exemplo pt-BR ou en.",
+    upload_deleted: "Alguém excluiu este envio em outra página.",
     file_changed: "O arquivo mudou ou foi movido desde que você o escolheu. Escolha-o de novo.",
     invalid: "Não é possível salvar.",
     bad_time: "Escreva um tempo como 12:30 ou 1:05:00.",

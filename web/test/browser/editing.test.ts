@@ -326,6 +326,56 @@ test("what is typed outlasts another form's save, and is left only after a quest
   await press(page, BACK, "Upload recordings");
 });
 
+test("text whose save fails after the lecture was left is there when it is opened again", async (t) => {
+  const course = await courseWith("Nets");
+  const [ada, tom] = [await manage(t, course, "ada"), await manage(t, course, "tom")];
+  for (const page of [ada, tom]) await edit(page, "Nets");
+  const release = await holdUp(ada, "PATCH");
+  await type(ada, "chapters", "0:02 Hers");
+  await press(ada, "Save chapters");
+  await press(ada, BACK, "Upload recordings");
+  await type(tom, "chapters", "0:04 His");
+  await press(tom, "Save chapters", "Saved.");
+  release();
+  await ada.getByText("changed meanwhile").waitFor();
+  await edit(ada, "Nets");
+  assert.equal(await ada.inputValue("[name=chapters]"), "0:02 Hers");
+  await press(ada, "Save chapters", "changed meanwhile");
+  await press(ada, BACK, "are not saved");
+  await press(ada, "Leave without saving");
+  await edit(ada, "Nets");
+  assert.equal(await ada.inputValue("[name=chapters]"), "0:04 His");
+});
+
+test("a lecture that a colleague has just renamed can be released, opened and removed", async (t) => {
+  const course = await courseWith("Old");
+  const id = `${(await lectureOf(course)).id}`;
+  await cluster.convoy("lectures", "edit", id, "--release", UNSCHEDULED);
+  const page = await manage(t, course);
+  const rename = (title: string) => cluster.convoy("lectures", "edit", id, "--title", title);
+  await rename("Nets 1");
+  await press(page, "Release now", "Students can watch it now.");
+  await page.locator("#lectures").getByText("Nets 1").waitFor();
+  await rename("Nets 2");
+  await edit(page, "Nets");
+  assert.equal(await page.inputValue("[name=title]"), "Nets 2");
+  await rename("Nets 3");
+  await press(page, "Remove lecture", "The lecture is removed.");
+});
+
+test("a half-typed date that is not used, and a pasted tab, keep nothing from being saved", async (t) => {
+  const course = await courseWith("Half");
+  const page = await manage(t, course);
+  await edit(page, "Half");
+  await page.locator("[name=at]").pressSequentially("12");
+  await page.check("[value=never]");
+  await press(page, "Save release", "Saved.");
+  await type(page, "chapters", "0:02\tOne\ttwo");
+  await press(page, "Save chapters", "Saved.");
+  const { release, chapters } = await lectureOf(course);
+  assert.deepEqual([release, chapters.at(-1)!.title], [UNSCHEDULED, "One two"]);
+});
+
 test("Remove asks about typed text, and leaving about a chosen caption file", async (t) => {
   const course = await courseWith("Draft");
   const page = await manage(t, course);
@@ -391,7 +441,7 @@ test("a trimmed lecture's plots span what its bar does", async (t) => {
   await page.route("**/figures?*", async (route) =>
     route.fulfill({
       headers: { "Access-Control-Allow-Origin": "*" },
-      json: { hidden: false, spans },
+      json: { hidden: false, spans, watched_s: 50 },
     }),
   );
   await edit(page, "Cut");

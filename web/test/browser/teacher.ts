@@ -65,8 +65,9 @@ export async function press(page: Page, name: string, outcome?: string): Promise
   if (outcome) await page.getByText(outcome).filter({ visible: true }).first().waitFor();
 }
 
-export function edit(page: Page, title: string): Promise<void> {
-  return page.locator("#lectures li", { hasText: title }).locator(".edit").click();
+export async function edit(page: Page, title: string): Promise<void> {
+  await page.locator("#lectures li", { hasText: title }).locator(".edit").click();
+  await page.locator("#editor:not([aria-busy=true])").waitFor();
 }
 
 /** Holds the page's requests of that method back, until the result is called. */

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { readdir, readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
-import type { Page } from "playwright-core";
+import type { Page, Route } from "playwright-core";
 import { cluster, courseWith, holdUp, manage, overviewOf, press, tokenFor } from "./teacher.js";
 import { launchFirefox, PATIENCE_MS, until } from "./viewer.js";
 
@@ -109,6 +109,40 @@ test("an upload from another page is deleted only after a question", async (t) =
   await press(page, "Delete");
   await row.waitFor({ state: "detached" });
   assert.deepEqual((await overviewOf(course)).uploads, []);
+});
+
+test("a file is told to be uploaded though the studio is lost after its last byte", async (t) => {
+  const page = await manage(t, await courseWith());
+  let lost = false;
+  await page.route("**/v1/**", async (route) => {
+    if (lost) return route.abort();
+    lost = route.request().method() === "PATCH";
+    await route.continue();
+  });
+  await page.setInputFiles("#file", await record());
+  await page.locator("#outage").getByText("cannot be reached").waitFor();
+  await page.getByText("Uploaded, and waiting").waitFor();
+  lost = false;
+  await page.locator("#lectures li").waitFor();
+  await page.locator("#uploads li").waitFor({ state: "detached" });
+});
+
+test("an upload that a colleague deletes is told so", async (t) => {
+  const course = await courseWith();
+  const [ada, tom] = [await manage(t, course, "ada"), await manage(t, course, "tom")];
+  const part = new Promise<Route>((resolve) => {
+    void ada.route("**/v1/uploads/*", (route) =>
+      route.request().method() === "PATCH" ? resolve(route) : route.continue(),
+    );
+  });
+  await ada.setInputFiles("#file", await record());
+  const held = await part;
+  await tom.reload();
+  await press(tom, "Cancel");
+  await press(tom, "Delete");
+  await tom.locator("#uploads li").waitFor({ state: "detached" });
+  await held.abort();
+  await ada.getByText("Somebody has deleted this upload").waitFor();
 });
 
 test("a refused file keeps its row until that is dismissed", async (t) => {
