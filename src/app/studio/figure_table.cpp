@@ -16,6 +16,7 @@ json figure_table(const viewings::LectureFigures& kept, const media::Lecture& le
   }
   json spans = json::array();
   bool hidden = true;
+  double watched_s = 0;
   const Frame end = lecture.recording.frames;
   for (Frame first = 0; first < end; first += kSpanFrames) {
     const viewings::Span& span = (*figures.mutable_disclosed())[first / kSpanFrames];
@@ -24,16 +25,20 @@ json figure_table(const viewings::LectureFigures& kept, const media::Lecture& le
     const auto if_enough = [&](auto total) {
       return span.enough_students() ? json(total) : json();
     };
-    spans.push_back({{"from_s", first / kFramesPerSecond},
-                     {"to_s", (first + frames) / kFramesPerSecond},
-                     {"watched", if_enough(static_cast<double>(span.frames()) / frames)},
-                     {"rewound", if_enough(span.rewinds())},
-                     // Below 0 if a failed edge lost the arrivals.
-                     {"left", if_enough(std::max<std::int64_t>(span.leavers(), 0))}});
-    if (span.enough_students()) hidden = false;
+    spans.push_back(
+        {{"from_s", first / kFramesPerSecond},
+         {"to_s", (first + frames) / kFramesPerSecond},
+         {"watched", if_enough(static_cast<double>(span.frames() - span.frames_of_part()) / frames +
+                               span.times_of_part())},
+         {"rewound", if_enough(span.rewinds())},
+         // Below 0 if a failed edge lost the arrivals.
+         {"left", if_enough(std::max<std::int64_t>(span.leavers(), 0))}});
+    if (!span.enough_students()) continue;
+    hidden = false;
+    watched_s += static_cast<double>(span.frames()) / kFramesPerSecond;
   }
-  if (hidden) spans.clear();
-  return {{"hidden", hidden}, {"spans", spans}};
+  if (hidden) return {{"hidden", true}, {"spans", json::array()}};
+  return {{"hidden", false}, {"spans", spans}, {"watched_s", watched_s}};
 }
 
 std::string as_csv(const json& table) {

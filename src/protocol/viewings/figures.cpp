@@ -18,6 +18,8 @@ void stop_counting_students(Span& span) {
 
 void add_span(Span& total, const Span& span) {
   total.set_frames(total.frames() + span.frames());
+  total.set_frames_of_part(total.frames_of_part() + span.frames_of_part());
+  total.set_times_of_part(total.times_of_part() + span.times_of_part());
   total.set_rewinds(total.rewinds() + span.rewinds());
   total.set_leavers(total.leavers() + span.leavers());
   if (span.enough_students()) stop_counting_students(total);

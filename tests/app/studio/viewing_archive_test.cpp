@@ -124,6 +124,20 @@ TEST_F(ViewingArchiveTest, ACourseSeesOnlyItsOwnTotalsAndOnlyOfFiveStudents) {
   EXPECT_THAT(marks(), IsEmpty());
 }
 
+TEST_F(ViewingArchiveTest, ATrimMakesNoDipAndNoPeak) {
+  for (const int student : {1, 2, 3, 4, 5}) {
+    receive(batch(student));
+    viewings::Batch trimmed = batch(student);
+    viewings::Span& span = (*trimmed.mutable_figures(0)->mutable_spans())[0];
+    span.set_frames(25);
+    span.set_frames_of_part(25);
+    span.set_times_of_part(1);
+    receive(trimmed);
+  }
+  EXPECT_EQ(table("17").at("spans").at(0).at("watched"), 10);
+  EXPECT_EQ(table("17").at("watched_s"), 30);
+}
+
 TEST_F(ViewingArchiveTest, ASpanIsBlankUntilFiveStudentsHaveWatchedThatSpan) {
   const auto watch_the_end = [&](int student) {
     viewings::Batch whole = batch(student);

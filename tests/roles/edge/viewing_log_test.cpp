@@ -37,14 +37,35 @@ class ViewingLogTest : public ::testing::Test {
   ViewingLog log;
 };
 
-TEST_F(ViewingLogTest, CountsFramesAndRewindsAndMovesTheLeaverAlong) {
+TEST_F(ViewingLogTest, CountsFramesAndRewindsAndALeaverOnlyOnceTheyHaveGone) {
   log.on_seen(now, viewer, {.runs = {100, 300, 298, 310, 0, 10}});
-  EXPECT_THAT(take_spans(), ElementsAre(Pair(0, FieldsAre(35, 1, 1)), Pair(1, FieldsAre(125, 0, 0)),
+  EXPECT_THAT(take_spans(), ElementsAre(Pair(0, FieldsAre(35, 1, 0)), Pair(1, FieldsAre(125, 0, 0)),
                                         Pair(2, FieldsAre(62, 0, 0))));
   log.on_seen(now, viewer, {.after = 10, .runs = {500, 625}});
-  EXPECT_THAT(take_spans(),
-              ElementsAre(Pair(0, FieldsAre(0, 0, -1)), Pair(4, FieldsAre(125, 0, 1))));
+  EXPECT_THAT(take_spans(), ElementsAre(Pair(4, FieldsAre(125, 0, 0))));
+  log.on_close(viewer.link);
+  EXPECT_THAT(take_spans(), ElementsAre(Pair(4, FieldsAre(0, 0, 1))));
   EXPECT_THAT(take().figures(), IsEmpty());
+}
+
+TEST_F(ViewingLogTest, OneWhoComesBackIsNoLeaverAndOneWhoFinishesCountsOnce) {
+  log.on_seen(now, viewer, {.after = 10, .runs = {89'990, 90'000}});
+  EXPECT_THAT(take_spans(),
+              ElementsAre(Pair(0, FieldsAre(0, 0, -1)), Pair(719, FieldsAre(10, 0, 1))));
+  log.on_close(viewer.link);
+  EXPECT_THAT(take().figures(), IsEmpty());
+}
+
+TEST_F(ViewingLogTest, ASpanThatIsTrimmedCountsByWhatIsLeftOfIt) {
+  viewer.lecture.first = 100;
+  viewer.lecture.frames = 300;
+  log.on_seen(now, viewer, {.runs = {100, 275}});
+  const viewings::Batch batch = take();
+  std::map<int, std::pair<int, double>> parts;
+  for (const auto& [index, span] : batch.figures(0).spans())
+    parts[static_cast<int>(index)] = {span.frames_of_part(), span.times_of_part()};
+  EXPECT_THAT(parts,
+              ElementsAre(Pair(0, Pair(25, 1)), Pair(1, Pair(0, 0)), Pair(2, Pair(25, 0.5))));
 }
 
 TEST_F(ViewingLogTest, CountsNothingThatCannotHaveBeenShown) {

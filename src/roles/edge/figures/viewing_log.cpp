@@ -33,27 +33,35 @@ bool add_waits(viewings::Row& row, const wire::Seen& seen) {
          std::ranges::any_of(seen.starts, [](Duration wait) { return wait > promise::kStart; });
 }
 
+viewings::Span& span_at(viewings::Figures& figures, Frame frame) {
+  return (*figures.mutable_spans())[frame / kSpanFrames];
+}
+
+// `end` is one past the last frame that they saw.
+void add_leavers(viewings::Figures& figures, Frame end, int count) {
+  viewings::Span& span = span_at(figures, end - 1);
+  span.set_leavers(span.leavers() + count);
+}
+
 // `after` is where the viewing's last run ended, or 0.
-void add_run(viewings::Figures& figures, std::uint32_t student, Frame after, Frame first,
-             Frame end) {
-  const auto span_at = [&](Frame frame) {
-    return &(*figures.mutable_spans())[frame / kSpanFrames];
-  };
-  viewings::Span* span = nullptr;
-  if (after > 0) {
-    span = span_at(after - 1);
-    span->set_leavers(span->leavers() - 1);
-  }
-  Frame frame = first;
-  do {
-    span = span_at(frame);
-    if (frame == first && first + kShortestRewind <= after) span->set_rewinds(span->rewinds() + 1);
-    const Frame count = std::min(end - frame, kSpanFrames - frame % kSpanFrames);
-    span->set_frames(span->frames() + count);
-    count_student(*span, student);
+void add_run(viewings::Figures& figures, const LectureInfo& lecture, std::uint32_t student,
+             Frame after, Frame first, Frame end) {
+  for (Frame frame = first; frame < end;) {
+    viewings::Span& span = span_at(figures, frame);
+    if (frame == first && first + kShortestRewind <= after) span.set_rewinds(span.rewinds() + 1);
+    const Frame begin = frame - frame % kSpanFrames;
+    const Frame span_end = std::min(begin + kSpanFrames, lecture.frames);
+    const Frame count = std::min(end, span_end) - frame;
+    span.set_frames(span.frames() + count);
+    // Frames before the lecture's first were shown before it was trimmed.
+    const Frame part = span_end - (frame < lecture.first ? begin : std::max(begin, lecture.first));
+    if (part < kSpanFrames) {
+      span.set_frames_of_part(span.frames_of_part() + count);
+      span.set_times_of_part(span.times_of_part() + static_cast<double>(count) / part);
+    }
+    count_student(span, student);
     frame += count;
-  } while (frame < end);
-  span->set_leavers(span->leavers() + 1);
+  }
 }
 
 }  // namespace
@@ -97,7 +105,7 @@ void ViewingLog::on_told(Time now, const Viewer& viewer, const wire::EdgeMessage
 void ViewingLog::on_seen(Time now, const Viewer& viewer, const wire::Seen& seen) {
   Connection* connection = touch(now, viewer);
   if (connection == nullptr) return;
-  viewings::Figures* figures = figures_for(viewer);
+  const std::optional<Audience> audience = audience_of(viewer);
   const std::uint32_t student =
       viewings::mark_of(viewer.grant.proof.student, viewer.group->lecture);
   // A player is believed only as far as it has had time to show the frames. It may have shown a
@@ -111,7 +119,19 @@ void ViewingLog::on_seen(Time now, const Viewer& viewer, const wire::Seen& seen)
     const Frame end = std::min(seen.runs[at + 1], viewer.lecture.frames);
     if (first >= end || connection->frames + (end - first) > possible) continue;
     connection->frames += end - first;
-    if (figures != nullptr) add_run(*figures, student, after, first, end);
+    if (audience) {
+      viewings::Figures& figures = figures_[*audience];
+      // Unless it goes on from this connection's last run, it has been counted as a leaver.
+      if (connection->watching == std::pair(*audience, after)) {
+        connection->watching.reset();
+      } else if (after > 0) {
+        add_leavers(figures, after, -1);
+      }
+      leave(*connection);
+      add_run(figures, viewer.lecture, student, after, first, end);
+      connection->watching = {*audience, end};
+      if (end == viewer.lecture.frames) leave(*connection);
+    }
     after = end;
   }
   viewings::Row& row = connection->row;
@@ -121,8 +141,15 @@ void ViewingLog::on_seen(Time now, const Viewer& viewer, const wire::Seen& seen)
 }
 
 void ViewingLog::on_close(LinkId link) {
-  if (auto closed = connections_.extract(link); closed && closed.mapped().changed)
-    copy_out(closed.mapped());
+  auto closed = connections_.extract(link);
+  if (!closed) return;
+  leave(closed.mapped());
+  if (closed.mapped().changed) copy_out(closed.mapped());
+}
+
+void ViewingLog::leave(Connection& connection) {
+  if (const auto last = std::exchange(connection.watching, std::nullopt))
+    add_leavers(figures_[last->first], last->second, 1);
 }
 
 void ViewingLog::close_all() {
@@ -141,14 +168,14 @@ void ViewingLog::copy_out(Connection& connection) {
   rows_[row.id()] = row;
 }
 
-viewings::Figures* ViewingLog::figures_for(const Viewer& viewer) {
+std::optional<ViewingLog::Audience> ViewingLog::audience_of(const Viewer& viewer) {
   const Grant& grant = viewer.grant;
   const std::vector<std::string>& courses = viewer.lecture.courses;
-  if (courses.empty() || grant.teacher || grant.preview || grant.made_up) return nullptr;
+  if (courses.empty() || grant.teacher || grant.preview || grant.made_up) return std::nullopt;
   const auto course = std::ranges::find_first_of(grant.courses, courses);
   const LectureId lecture = viewer.group->lecture;
-  return &figures_[{lecture, viewer.lecture.untrimmed_recording,
-                    course == grant.courses.end() ? viewer.lecture.owner : *course}];
+  return Audience{lecture, viewer.lecture.untrimmed_recording,
+                  course == grant.courses.end() ? viewer.lecture.owner : *course};
 }
 
 viewings::Batch ViewingLog::take(Time now, Duration wall) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <unordered_map>
 
 #include "protocol/viewings/figures.h"
@@ -26,23 +27,28 @@ class ViewingLog final : public ViewingObserver {
   std::uint64_t dropped_rows() const { return dropped_rows_; }
 
  private:
+  using Audience = std::tuple<LectureId, std::uint32_t, std::string>;  // With recording and course.
+
   struct Connection {
     Time began;
     Time copied = Time::min();
     bool changed = false;  // Since then.
     std::uint64_t frames = 0;
     viewings::Row row;
+    // Where its last run ended. It counts as a leaver only once it has gone or reached the end, as
+    // what a teacher has seen cannot be taken back for one student.
+    std::optional<std::pair<Audience, Frame>> watching;
   };
 
   Connection* touch(Time now, const Viewer& viewer);
   void copy_out(Connection& connection);
-  // Null if no teacher is to see this viewer.
-  viewings::Figures* figures_for(const Viewer& viewer);
+  void leave(Connection& connection);
+  // Nothing if no teacher is to see this viewer.
+  static std::optional<Audience> audience_of(const Viewer& viewer);
 
   std::unordered_map<LinkId, Connection> connections_;
   std::unordered_map<LinkId, viewings::Row> rows_;
-  // By lecture, recording and course.
-  std::map<std::tuple<LectureId, std::uint32_t, std::string>, viewings::Figures> figures_;
+  std::map<Audience, viewings::Figures> figures_;
   std::uint64_t dropped_rows_ = 0;
 };
 
