@@ -6,7 +6,7 @@ import { Transfer } from "./transfer.js";
 // A browser has six connections to a host, and edits and the preview need some.
 const MOST_AT_ONCE = 2;
 
-/** A file that was chosen on this page. It has a row until a studio lists it as whole, or it is dismissed. */
+/** A file that was chosen on this page. Its row stays until a studio lists it, or it is dismissed. */
 interface Choice {
   key: number;
   transfer: Transfer;

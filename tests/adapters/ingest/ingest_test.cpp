@@ -295,7 +295,7 @@ TEST_F(IngestTest, AnOutputThatFfmpegCouldNotFinishIsAFailure) {
 
 TEST_F(IngestTest, AVideoThatIsGivenAsCaptionsIsSaidToBeNoText) {
   const fs::path file = ordinary("a.mp4");
-  expect_refusal({.file = file, .captions = {{.language = "en", .file = file}}}, "is not text");
+  expect_refusal({.file = file, .captions = {{file}}}, "is not text");
 }
 
 }  // namespace

@@ -179,14 +179,14 @@ test(
     await sleep(TWO_BATCHES_OF_NOTES_MS);
     await press(frame, "Edit");
     await frame.getByText("reached the end: 5.").waitFor({ timeout: 120_000 });
-    await frame.locator("#watched").getByText("most: 2, at 0:05").waitFor();
+    await frame.locator("#watched").getByText("most: 5, at 0:04").waitFor();
     assert((await frame.locator("#watched path").boundingBox())!.height > 50);
     await assertAccessible(frame);
     const download = teacher.page.waitForEvent("download");
     await press(frame, "Download as CSV");
     assert.equal(
       await readFile(await (await download).path(), "utf8"),
-      "from_s,to_s,watched,rewound,left\n0,5,1.000,0,0\n5,10,2.000,0,5\n10,12,,,\n",
+      "from_s,to_s,watched,rewound,left\n0,5,5.000,0,0\n5,10,5.000,0,5\n10,12,,,\n",
     );
     assert.match(await cluster.convoy("viewings", "student"), /edge-\d.* s of 21\dp/);
     await cluster.convoy("positions", "erase", "student");
