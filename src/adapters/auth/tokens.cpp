@@ -134,7 +134,9 @@ json claims_of(const Grant& grant, WallTime issued) {
 
 // A launch's token is one even without the claim: browsers' histories hold such of 0.6.0.
 bool is_link(const json& claims) {
-  return claims.value("link", false) || claims.contains("launched_by");
+  // Many libraries write null for what is unset.
+  const bool states_it = claims.contains("link") && !claims["link"].is_null();
+  return (states_it && claims["link"].get<bool>()) || claims.contains("launched_by");
 }
 
 json verified_claims(std::string_view text, const Keys& keys, const PlatformKeys& platform,

@@ -45,6 +45,10 @@ struct Tokens : testing::Test {
     json claims{{"aud", "convoy"}, {"sub", "ada"}, {"exp", 1'800'000'001}, {"lectures", "all"}};
     header.merge_patch(json::parse(header_patch));
     claims.merge_patch(json::parse(claims_patch));
+    return sign(header, claims);
+  }
+
+  std::string sign(const json& header, const json& claims) const {
     const std::string content = base64_url(header.dump()) + "." + base64_url(claims.dump());
     return content + "." + base64_url(crypto::hmac_sha256(key.secret, content));
   }
@@ -203,6 +207,13 @@ TEST_F(SignIns, ComeOnlyFromATokenThatIsMarkedAndDatedAsALink) {
   }
   EXPECT_EQ(outcome(file.judge_viewer(with({{"link", true}}))), "only_a_link");
   EXPECT_EQ(outcome(file.judge_viewer(with({{"link", "true"}}))), "malformed");
+  const json unset{{"aud", "convoy"},
+                   {"sub", "ada"},
+                   {"exp", now + 3600},
+                   {"lectures", "all"},
+                   {"link", nullptr}};
+  EXPECT_EQ(outcome(file.judge_viewer(sign({{"alg", "HS256"}, {"kid", key.id}}, unset))),
+            "accepted");
   EXPECT_EQ(outcome(file.judge_viewer(with({{"launched_by", ""}}))), "only_a_link");
 }
 
