@@ -63,7 +63,7 @@ void ttml(std::string_view input) {
   });
 }
 
-// Any format. It is slow, as most go through FFmpeg.
+// Any format. SCC is slow, as it goes through FFmpeg.
 void caption_file(std::string_view input) {
   try_captions(input, [](const std::filesystem::path& file, Warnings& warnings) {
     return read_captions(file, file.parent_path(), warnings);
