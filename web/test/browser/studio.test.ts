@@ -278,7 +278,7 @@ test(
       "player.session?.describeAnew().then(() => player.session.lecture.download_bytes)",
     );
     await frame.evaluate(
-      `window.VideoDecoder = undefined; player.setAttribute("lecture", player.session.lecture.id)`,
+      `window.VideoDecoder = undefined; player.parentNode.replaceChildren(player.cloneNode())`,
     );
     // The other edge may not have heard yet that downloads are allowed.
     await until(frame, "player.play().then(() => true, () => false)");
