@@ -43,6 +43,10 @@ A failure moves no booking, so the account needs no patience, and the fourth hig
 
 Rules 3 to 6 and 8 are not merged yet, and the budget keeps its mean price, its patience and its sure half of the cores.
 
+**Overload on shared cores still breaks the rate.** In one run of `national` at 0.13, with its players on the same five cores of a crowded machine, refusals began at 30 s with 12,400 fed and no violation.
+But the door kept opening, up to 18,200 fed and cores over 90% busy. From 40 s there were 20,518 rate violations, and 47 of resuming.
+We did not log the budget. The suspect is its sure half: the players take more than the nodes do, so the nodes stay under it while the cores fill.
+
 ### The time that a node is given
 
 | Evidence | Against |
@@ -70,14 +74,14 @@ These are single runs on a crowded machine. An edge is stopped for 75 ms of ever
 
 | Loop | Now |
 |---|---|
-| A refused victim is told up to three more edges in each round, and dials each anew | Not after 3 s, if the map shows no edge with room |
+| A refused victim is told up to three more edges in each round, and dials each anew | [Not after 3 s](bugs/let-go-viewers-keep-cores-full.md), if the map shows no edge with room |
 | A player that closes its other refusers counts as admitted elsewhere, and two more are called | Not while no other edge has room |
 | An allowance that trickles shows an edge with room, and every waiting player tries them all | Open |
 | Refusals' cost counts as viewers' cost, and keeps the door shut | Open: it needs the slope |
 
 ## What to do first
 
-1. Log the budget's inputs for each round of `national` at full scale, and fit the slope on that record before writing it.
+1. Log the budget's inputs for each round of `national` at full scale, and fit the slope on that record before writing it. See whether the sure half is what holds the door open. The edges' denied time could stand in for it.
 2. Replace the mean price and the patience together. `MachineBudgets.RefuseNobodyWhileAHostTakesAllThatWasIdle` and `CountOnNoHalfOfTheCoresWhileViewersStayLate` require an open door while every viewer is late, which contradicts refusing within 2 s. They need a second reader.
 3. Give the simulation machines that several nodes share. It has none, so only unit tests and real runs reach the budget.
 4. Then merge rules 4 to 6.

@@ -15,7 +15,7 @@
 
 So the likely cause is starved replicas. The real runs were not repeated.
 
-**Why it stays.** A majority that answers nothing for a second is, to an edge, a majority that is frozen. Going on would break promise 4 in that case, and waiting would break its 3 s. Replicas need processor time of their own.
+**Why it stays.** A majority that answers nothing for a second is, to an edge, a majority that is frozen. Going on would break promise 4 in that case, and waiting would break its 3 s. Replicas need processor time of their own. The package's unit now gives them a higher priority, whose effect has not been measured.
 
 **A second attempt** built nothing. Since places are rows, a killed zone sends nobody back at 10, 15, 20 or 30 ms a message, and sends 109 of 300 back at 50 and at 100 ms.
 

@@ -16,6 +16,6 @@ An independent tester (a model) found four forms of it.
 
 **Fix.** Each node has [a score](../sick-nodes.md). The alert for late frames leaves out those that came late from a stream server.
 
-**Still open.** Held packets are not charged to a replica, to a zone's only edge, or to an edge with under eight lectures. `convoy positions status` does not know of sickness.
+**Still open.** Held packets are not charged to a replica, to a zone's only edge, or to [an edge with under eight lectures and networks](held-packets-name-no-edge-of-one-lecture.md). `convoy positions status` does not know of sickness.
 
 **Tests.** `Sickness.*`, `Silences.*`, `SickNodes.*`, `BusyNodes.AreNotSick`, `DiskWrites.*`, and a case in `tests/shipping/alerts_test.yml`.
