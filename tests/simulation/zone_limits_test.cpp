@@ -43,7 +43,7 @@ TEST(KnownBug, TheViewersOfTheLargerOfTwoZonesGoBackLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(slowest, check::kRecoveryLimit), "slowest");
 }
 
-TEST(KnownBug, ThoseWhoWaitAtAFullClusterPlayUnsavedInASeveredZone) {
+TEST(SeveredZone, DoesNotServeThoseWhoWaitAtAFullCluster) {
   Simulation simulation(kSeed, {.stream_servers = 3, .slots = 20, .zones = true});
   Cluster& cluster = simulation.cluster();
   TraceBuilder builder(kSeed);
@@ -58,7 +58,7 @@ TEST(KnownBug, ThoseWhoWaitAtAFullClusterPlayUnsavedInASeveredZone) {
   cluster.repair_zone(kLargestZone);
   simulation.run_until(40s);
   EXPECT_GE(severed->edge.stats().saved, saved + unsaved);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsaved, 0), "unsaved");
+  EXPECT_EQ(unsaved, 0);
 }
 
 }  // namespace

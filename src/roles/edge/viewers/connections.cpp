@@ -243,10 +243,13 @@ std::optional<Denial> Connections::check_at_door(Time now, Viewer& viewer, const
       viewer.request->origin == Origin::kFailure && directory_.is_last_resort();
   if (!viewer.place.held() && directory_.turns_newcomers_away() && !has_no_other)
     return Denial{.cause = Cause::kDraining};
-  if (!viewer.place.held() && directory_.severed() && !viewer.referral.came_back()) {
+  // One whom a full edge has turned away has not found the other zones dead.
+  if (!viewer.place.held() && directory_.severed() &&
+      (!viewer.referral.came_back() || play.turned_away)) {
     // A start at a chosen frame needs no store. It need not repeat another's vain search, and a
     // single edge's few are soon handed over.
     const bool spared = viewer.request->origin == Origin::kStart && play.frame &&
+                        !play.turned_away &&
                         (directory_.alone() || std::ranges::any_of(viewers_, [](const auto& other) {
                            return other.second.referral.came_back() && other.second.place.held();
                          }));
