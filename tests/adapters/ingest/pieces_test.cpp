@@ -99,6 +99,18 @@ class PiecesTest : public IngestTest {
     return cut;
   }
 
+  // Of parts, each with its seconds and filters.
+  fs::path interlaced(const std::vector<std::pair<int, std::string>>& parts) {
+    std::string stream;
+    for (const auto& [seconds, filters] : parts) {
+      stream += read_file(
+          make("part.h264", counting("25", seconds) + filters +
+                                " -flags +ildct+ilme -top 1 -bf 0 -g 50 -sc_threshold 0"));
+    }
+    write_file(scratch / "parts.h264", stream);
+    return make("a.mov", "-r 25 -i " + (scratch / "parts.h264").string() + " -c copy");
+  }
+
   TrackChoice tracks;
   PiecesInMemory store;
   const Crew with_store{.store = &store};
@@ -152,26 +164,20 @@ TEST_F(PiecesTest, ASecondPictureTrackIsEnteredAtItsOwnKeyFrames) {
 }
 
 TEST_F(PiecesTest, AnInterlacedPictureMayChangeItsFormatAtASeam) {
-  const auto part = [&](int seconds, const std::string& filters) {
-    return read_file(
-        make("part.h264", counting("25", seconds) + filters +
-                              " -flags +ildct+ilme -top 1 -bf 0 -g 50 -sc_threshold 0"));
-  };
-  write_file(scratch / "parts.h264", part(20, ",scale=32:32") + part(20, ",scale=64:32") +
-                                         part(11, ",scale=64:32,format=yuv422p10le"));
-  expect_as_whole(make("a.mov", "-r 25 -i " + (scratch / "parts.h264").string() + " -c copy"), 3);
+  expect_as_whole(
+      interlaced(
+          {{20, ",scale=32:32"}, {20, ",scale=64:32"}, {11, ",scale=64:32,format=yuv422p10le"}}),
+      3);
 }
 
 TEST_F(PiecesTest, APieceThatLacksFramesIsNotUsed) {
-  // FFmpeg starts its filters afresh where the pictures themselves say that they are turned.
-  const fs::path level = make("level.h264", counting("25", 20) + " -bf 0 -g 50 -sc_threshold 0");
-  write_file(scratch / "parts.h264",
-             read_file(level) +
-                 read_file(make(
-                     "turned.h264",
-                     "-c copy -bsf:v h264_metadata=display_orientation=insert:rotate=180", level)));
-  const fs::path file = make("a.mp4", "-r 25 -i " + (scratch / "parts.h264").string() + " -c copy");
-  expect_alike(convert(file, with_store), convert(file, {}));
+  Warnings warnings;
+  Source source =
+      survey(interlaced({{20, ",scale=32:32"}, {11, ",scale=64:32"}}), {}, scratch, warnings);
+  source.picture->changes_format = false;  // As where it changes between key frames.
+  const std::vector<Rung> ladder{{{64, 32}, 200}};
+  EXPECT_FALSE(
+      make_in_pieces(PicturePass(source, ladder, kKeyInterval), scratch, scratch, [] {}, {}));
 }
 
 TEST_F(PiecesTest, ALatePictureIsBlackOnlyUntilItBegins) {
