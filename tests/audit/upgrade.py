@@ -162,6 +162,8 @@ def fill(cluster: Cluster, sample: Path | None, issuers: bool) -> Positions:
 def add_lecture(cluster: Cluster) -> copies.Lecture:
     (captions := cluster.folder / "lecture.vtt").write_text(CAPTIONS)
     options = ["--title=Redes 7", "--course=NET-101", "--release=2020-02-01T18:00Z", "--language=es"]
+    if "--not-restored" in cluster.operate("ingest", "--help"):  # No node runs yet.
+        options.append("--not-restored")
     copies.ingest(cluster, *options, "--captions", captions)
     return copies.Lecture(cluster)
 
