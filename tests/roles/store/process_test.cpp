@@ -289,7 +289,8 @@ TEST_F(StoreProcesses, ACommandFailsIfItsOutputCannotBeWritten) {
   for (const char* words : {"positions export ada", "positions status", "token ada"}) {
     const std::string line = fmt::format(R"({} {} "$@" >/dev/full)", CONVOY_PROGRAM, words);
     EXPECT_THAT(run({"/bin/sh", "-c", line, "sh"}),
-                HasSubstr("exit 2: convoy: the output could not be written"));
+                ::testing::AllOf(::testing::StartsWith("exit 2: "),
+                                 HasSubstr("convoy: the output could not be written")));
   }
 }
 
