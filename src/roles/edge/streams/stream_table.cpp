@@ -417,10 +417,12 @@ void StreamTable::plan(Time now, SharedStream& stream) {
   for (Viewer* viewer : stream.members()) viewer->path.note_lag(stream.schedule(), kMostLag);
   const Needs needs = stream.upkeep_.planned_needs.emplace(needs_of(now, stream));
   // One that was held may not have repaid its longest messages yet, here or on another edge.
-  const int batch =
-      stream.upkeep_.plan_from != Time{}
-          ? Budget(settings_for(stream), stream.group().speed).course(needs, Heading::kCruise).batch
-          : stream.batch();
+  // Those that it sent while held may be longer than its viewers' paths allow by now.
+  int batch = stream.batch();
+  if (stream.upkeep_.plan_from != Time{}) {
+    const Budget budget(settings_for(stream), stream.group().speed);
+    batch = std::max(batch, budget.course(needs, Heading::kCruise).batch);
+  }
   group.planner.add(now, stream.id(), position, stream.members().size(), batch, needs);
   stream.steer(now, position, 0, 1);
   ++group.streams;
