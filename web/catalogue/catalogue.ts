@@ -112,8 +112,11 @@ class CoursePage {
       const old = performance.now() > this.refreshedAt + REFRESH_UNDER_A_LECTURE_MS;
       if (old && this.shelfInSight) refreshAll();
     };
+    for (const type of ["pointermove", "pointerdown", "keydown", "wheel"])
+      addEventListener(type, () => shelf.progress.onTouched(), { capture: true, passive: true });
     document.onvisibilitychange = () => {
       if (document.hidden) return;
+      shelf.progress.onTouched();
       shelf.progress.doubt();
       void this.refresh();
       void stage.refreshTitle();

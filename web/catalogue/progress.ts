@@ -33,6 +33,10 @@ export class Progress {
   private readonly unanswered = new Set<number>();
   /** This page's player knows these places better than the store. */
   private readonly noted = new Set<number>();
+  /** These are in doubt only as time has passed, which is worth no wait for a turn. */
+  private readonly routine = new Set<number>();
+  /** Calls of `recheck` since the student last touched the page. */
+  private untouched = 0;
   private doubts = 0;
   private asking = Promise.resolve();
 
@@ -74,9 +78,27 @@ export class Progress {
   /** The student may have watched somewhere else: that lecture, or any. */
   doubt(lecture?: number): void {
     this.doubts++;
-    if (lecture === undefined) return this.known.clear();
-    this.known.delete(lecture);
-    this.noted.delete(lecture);
+    if (lecture === undefined) {
+      this.routine.clear();
+      return this.known.clear();
+    }
+    for (const set of [this.known, this.noted, this.routine]) set.delete(lecture);
+  }
+
+  /**
+   * For a timer. Only the 1st, 3rd, 7th, 15th… call since `onTouched` doubts them, or a few hundred
+   * pages that are left open would use up an edge's allowance.
+   */
+  recheck(lectures: Lecture[]): void {
+    if (!Number.isInteger(Math.log2(++this.untouched + 1))) return;
+    for (const { id } of lectures.filter(({ id }) => this.known.has(id))) {
+      this.doubt(id);
+      this.routine.add(id);
+    }
+  }
+
+  onTouched(): void {
+    this.untouched = 0;
   }
 
   /** What cannot be had now is asked for at the next call. */
@@ -90,8 +112,16 @@ export class Progress {
     try {
       while (unknown.length > 0) {
         const asked = unknown.slice(0, MOST_IN_A_REQUEST);
-        const answer = await this.askInTurn(asked);
-        for (const id of asked) this.unanswered.delete(id);
+        const routine = unknown.every((id) => this.routine.has(id));
+        const answer = await this.askInTurn(asked, routine);
+        if (!answer) {
+          for (const id of unknown) if (this.routine.delete(id)) this.known.add(id);
+          return;
+        }
+        for (const id of asked) {
+          this.unanswered.delete(id);
+          this.routine.delete(id);
+        }
         for (const id of answer.unknown ?? []) this.unanswered.add(id);
         for (const [id, place] of Object.entries(answer.places)) {
           this.take(Number(id), place);
@@ -102,18 +132,24 @@ export class Progress {
     } catch (error) {
       // The page has other words for a token that is refused.
       if (messageForFinalError(error) === undefined)
-        for (const id of unknown) this.unanswered.add(id);
+        for (const id of unknown) {
+          this.unanswered.add(id);
+          this.routine.delete(id);
+        }
     }
   }
 
-  private async askInTurn(lectures: number[]): Promise<Answer> {
+  /** A `routine` question that finds the edge busy is dropped, and has no answer. */
+  private async askInTurn(lectures: number[], routine: boolean): Promise<Answer | undefined> {
     const backoff = new Backoff({ now: () => performance.now(), random: Math.random });
     for (const end = performance.now() + TURN_WITHIN_MS; ;) {
       try {
         return await this.api.json<Answer>(`places?lectures=${lectures.join()}`);
       } catch (error) {
+        if (!(error instanceof HttpError) || error.status !== 429) throw error;
+        if (routine) return undefined;
         const turn = backoff.afterFailure(ASK_AGAIN_MS);
-        if (!(error instanceof HttpError) || error.status !== 429 || turn > end) throw error;
+        if (turn > end) throw error;
         await delay(turn - performance.now());
       }
     }

@@ -101,8 +101,7 @@ export class Shelf {
   /** The student may have watched what is on the page somewhere else. */
   doubtProgress(): void {
     const { shown, further = [], progress } = this;
-    for (const { id } of [...(shown?.lectures ?? []), ...progress.unfinished(further)])
-      progress.doubt(id);
+    progress.recheck([...(shown?.lectures ?? []), ...progress.unfinished(further)]);
   }
 
   /** So that a card opens even if the edge that served the page has failed by then. */

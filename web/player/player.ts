@@ -118,6 +118,8 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
   private carriesOn = false;
   /** Of the viewing with which the lecture that is loading goes on. */
   private earlier?: Saver;
+  /** What the page's running script has written: `lecture`, and a `start` that is new. */
+  private readonly written = new Set<"lecture" | "start">();
 
   get token(): string {
     return this.getAttribute("token") ?? "";
@@ -297,13 +299,22 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     if (name === "captions") return this.controls.suggestLanguage(value);
     if (name !== "start") {
       if (this.lifetime && (value !== old || this.loadRefused)) this.reload();
+      if (name === "lecture") this.onWritten(name);
       return;
     }
     const frame = parseTime(value);
     this.startMoment.set(frame, null);
     if (frame !== undefined && !this.playback?.saver) this.playback?.startAt(frame);
+    if (frame !== undefined && value !== old) this.onWritten(name);
     // It belongs to the lecture that is named when the page's script has finished.
     queueMicrotask(() => this.claimStart());
+  }
+
+  /** The two together name a moment to open, even in the lecture that is playing. */
+  private onWritten(name: "lecture" | "start"): void {
+    this.written.add(name);
+    queueMicrotask(() => this.written.clear());
+    if (this.written.size === 2 && this.playback?.saver) this.reload();
   }
 
   /** A viewing is one student's, so the next student's lecture is loaded anew. */
@@ -343,6 +354,7 @@ export class ConvoyPlayer extends HTMLElement implements Credentials, ControlsOw
     this.loadRefused = this.hasMoved = this.returning = this.carriesOn = false;
     this.announced = "pause";
     this.device.follow(undefined);
+    this.controls.onSessionClosed();
     this.controls.mirror.close();
     this.controls.notice.hide();
     this.controls.render();

@@ -1,14 +1,14 @@
 import { parseTime } from "./ui/time.js";
 
 /** The page's `?t=`, and the lecture that was first opened under it. All elements share this. */
-let link: { time: string | null; lecture: string; spent?: boolean } | undefined;
+let link: { time: string | null; lecture: string; spentIn?: string } | undefined;
 
 function linkedFrame(lecture: string): number | undefined {
   const query = new URLSearchParams(location.search);
   const time = query.get("t");
   const known = link?.time === time ? link : undefined;
   const owner = query.get("t_lecture") ?? known?.lecture ?? lecture;
-  return owner === lecture && !known?.spent ? parseTime(time) : undefined;
+  return owner === lecture && known?.spentIn !== lecture ? parseTime(time) : undefined;
 }
 
 /**
@@ -33,7 +33,7 @@ export class StartMoment {
   /** Once the lecture has played, it goes on from the student's place if it is loaded again. */
   spend(lecture: string): void {
     if (this.claim(lecture) !== undefined) this.set(undefined, lecture);
-    if (linkedFrame(lecture) !== undefined) link!.spent = true;
+    if (linkedFrame(lecture) !== undefined) link!.spentIn = lecture;
   }
 
   /** For a lecture that is being opened. A moment that named none is now this one's. */

@@ -42,6 +42,28 @@ test("one whose turn never comes is told so", async (t) => {
   assert(progress.failedFor(LECTURES));
 });
 
+test("a routine refresh that finds the edge busy asks once, and keeps quiet", async (t) => {
+  const page = new Page(t);
+  let asked = 0;
+  const progress = new Progress(
+    answering(() => {
+      if (++asked > 1) throw new HttpError(429);
+      return { places: { 1: { frame: 500, time: 1 }, 2: null, 3: null } };
+    }),
+  );
+  await progress.learn(LECTURES);
+  progress.recheck(LECTURES);
+  for (let calls = 0; calls < 2; calls++) void progress.learn(LECTURES);
+  await page.run(20_000);
+  assert.deepEqual([asked, progress.frameIn(LECTURES[0]!)], [2, 500]);
+  assert(!progress.failedFor(LECTURES));
+  // One who comes back to the page still waits for her turn.
+  progress.doubt();
+  void progress.learn(LECTURES);
+  await page.run(20_000);
+  assert(asked > 4 && progress.failedFor(LECTURES));
+});
+
 test("looks at other lectures do not push out the one to continue", async () => {
   const look = { frame: 500, time: 9, glance: true };
   const places = { 1: look, 2: { frame: 2000, time: 1 }, 3: { ...look, time: 10 } };

@@ -58,6 +58,8 @@ export class Controls implements Commands {
   private readonly speed: HTMLSelectElement;
   /** The student has looked through it, perhaps before the first play. */
   private browsed?: Session;
+  /** A key's repeats count only in the session that had its first skip. */
+  private skipped?: Session;
   private usingPointer = false;
   private activeAt = 0;
 
@@ -166,8 +168,16 @@ export class Controls implements Commands {
   }
 
   skip(seconds: number, held = false): void {
-    if (held && this.owner.session) return this.scrubber.step(seconds * FRAMES_PER_SECOND);
-    this.seek(({ position }) => position + seconds * FRAMES_PER_SECOND, "skipTo");
+    const frames = seconds * FRAMES_PER_SECOND;
+    if (held) return this.skipped && this.scrubber.step(frames);
+    this.skipped = this.owner.session;
+    this.seek(({ position }) => position + frames, "skipTo");
+  }
+
+  /** Where a drag or a held key has got to means nothing in the next lecture, or to the next student. */
+  onSessionClosed(): void {
+    this.skipped = undefined;
+    this.scrubber.abandon();
   }
 
   stepFrame(direction: 1 | -1): void {

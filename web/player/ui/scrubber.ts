@@ -71,6 +71,11 @@ export class Scrubber {
     return this.frame;
   }
 
+  /** Ends a drag or steps with no seek. */
+  abandon(): void {
+    this.dragging = this.stepping = false;
+  }
+
   render({ lecture, position, viewing }: Session, thumbnails: Thumbnails | undefined): void {
     const { input } = this;
     const first = firstFrame(lecture);

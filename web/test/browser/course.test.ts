@@ -152,6 +152,39 @@ test("a page that stays in view learns of another device, also in a last second"
   await page.locator("#begun").getByText("0:01 left").waitFor();
 });
 
+test("a page that nobody touches asks for progress ever more seldom", async (t) => {
+  const script = `const every = setInterval, ask = fetch;
+    window.setInterval = (run, period) => period === 20000 ? (window.refresh = run) : every(run, period);
+    // Answered here, so that a refresh has ended by the task after its list came.
+    window.asked = window.listed = 0;
+    const answer = (body) => Object.assign(new Response(), { json: async () => body });
+    window.fetch = async (address, options) => {
+      const { pathname, searchParams } = new URL(address.url ?? address, location.href);
+      if (pathname.endsWith("/places")) {
+        asked++;
+        const ids = searchParams.get("lectures").split(",");
+        return answer({ places: Object.fromEntries(ids.map((id) => [id, null])) });
+      }
+      if (!pathname.endsWith("/lectures")) return ask(address, options);
+      window.list ??= await (await ask(address, options)).json();
+      setTimeout(() => listed++);
+      return answer(list);
+    }`;
+  const { page } = await open(t, { student: "ines", script });
+  await until(page, "asked > 0");
+  const asksIn = async (periods: number): Promise<number> => {
+    await page.evaluate("asked = 0");
+    for (let period = 0; period < periods; period++) {
+      await page.evaluate("listed = 0; refresh()");
+      await until(page, "listed > 0");
+    }
+    return page.evaluate<number>("asked");
+  };
+  assert.equal(await asksIn(15), 4);
+  await page.keyboard.press("Shift");
+  assert.equal(await asksIn(1), 1);
+});
+
 test("the panel has no tab for what the lecture lacks", async (t) => {
   const { page } = await open(t, { course: "18" });
   await page.getByText("Of another course").click();

@@ -539,3 +539,53 @@ test("nor does a paused seek that no edge answers", async (t) => {
   for (const edge of ["edge-1", "edge-2"]) await cluster.kill(edge, "SIGCONT");
   await viewer.until(() => painted.at(-1)?.frame === 1250);
 });
+
+test("a key that is held while the page opens another lecture does not move that one", async (t) => {
+  const viewer = await embed(t, `lecture="3" token="${await newToken()}"`);
+  const { page } = viewer;
+  await page.locator("#frame.ready").focus();
+  for (let repeats = 0; repeats < 3; repeats++) await page.keyboard.down("ArrowRight");
+  await page.evaluate(() => {
+    player.setAttribute("start", "600");
+    player.setAttribute("lecture", "4");
+  });
+  await until(page, "player.session?.lecture.id === 4");
+  await page.keyboard.down("ArrowRight");
+  await page.keyboard.up("ArrowRight");
+  assert.equal(await page.evaluate(() => player.currentTime), 600);
+  await page.locator("#now").getByText("10:00").waitFor();
+});
+
+test("a new start that is written with the playing lecture opens it there", async (t) => {
+  const viewer = await embed(t, `lecture="3" token="${await newToken()}"`);
+  const { page } = viewer;
+  const write = async (attributes: Record<string, string>): Promise<number> => {
+    await page.evaluate((attributes) => {
+      for (const [name, value] of Object.entries(attributes)) player.setAttribute(name, value);
+    }, attributes);
+    await until(page, "player.session !== undefined");
+    return page.evaluate(() => player.currentTime);
+  };
+  await viewer.play();
+  assert.equal(await write({ start: "600", lecture: "3" }), 600);
+  await page.evaluate(() => player.play());
+  await viewer.until(() => player.currentTime > 600);
+  assert((await write({ start: "600", lecture: "3" })) > 600, "nothing has changed");
+  assert.equal(await write({ lecture: "3", start: "900" }), 900);
+});
+
+test("a link's moment that has played leaves the same moment of another lecture", async (t) => {
+  const viewer = await embed(t, `lecture="3" token="${await newToken()}"`);
+  const follow = async (id: number): Promise<number> => {
+    await viewer.page.evaluate((id) => {
+      history.pushState(null, "", `?t=600&t_lecture=${id}`);
+      player.setAttribute("lecture", String(id));
+    }, id);
+    await until(viewer.page, `player.session?.lecture.id === ${id}`);
+    return viewer.page.evaluate(() => player.currentTime);
+  };
+  assert.equal(await follow(4), 600);
+  await viewer.play();
+  await viewer.until(() => player.currentTime > 601);
+  assert.equal(await follow(3), 600);
+});
