@@ -19,8 +19,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMagic = "convoy-positions-backup ";
-constexpr std::string_view kVersion = "4\n";  // Earlier ones differ only in their values.
-constexpr std::uint64_t kFirstSeed = 4;       // The version, from 3 on. It was 0 before.
+constexpr std::string_view kVersion = "5\n";  // Earlier ones differ only in their values.
+constexpr std::uint64_t kFirstSeed = 5;       // The version, from 3 on. It was 0 before.
 constexpr std::size_t kMaxBlockBytes = 16 << 20;
 
 struct BlockHeader {

@@ -11,6 +11,12 @@
 
 #include "adapters/media/edition_json.h"
 
+namespace convoy {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordingCut, recording, first, end)
+
+}  // namespace convoy
+
 namespace convoy::media {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoredRendition, prefix, salt, bytes,
@@ -28,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lecture, title, courses, release
                                                 captions, chapters, sources, former_courses, edits,
                                                 edition, owner, listings, trim, trim_moved_by,
                                                 original, downloads, copies, binned, revision,
-                                                library, lineage)
+                                                library, lineage, first_cut)
 
 namespace {
 
@@ -53,6 +59,7 @@ constexpr const char* kSoundAlone = "sound_alone";
 json fields_of(const Lecture& lecture) {
   json fields = lecture;
   if (lecture.library == 0) fields.erase("library");
+  if (lecture.first_cut == RecordingCut()) fields.erase("first_cut");
   if (lecture.copies.file.empty()) fields.erase("copies");
   if (!lecture.trimmed() || lecture.trim_moved_by == 0) fields.erase("trim_moved_by");
   return fields;
@@ -219,6 +226,9 @@ void Lecture::follow(const Lecture& before, EditionNumber generation) {
   }
   if (edition.closed == number) lineage.push_back(number);
   if (copies.file == before.copies.file) revision = number;
+  first_cut = before.first_cut;
+  if (first_cut == RecordingCut() && cut() != before.cut())
+    first_cut = {before.recording.standard().salt, before.bounds().first, before.bounds().end};
   edits.push_back(static_cast<std::uint32_t>(number));
   if (edits.size() > kEditsKept) edits.erase(edits.begin());
 }
@@ -262,7 +272,8 @@ LectureInfo Lecture::info(Rendition rendition) const {
           .closed_courses = std::move(closed),
           .first = trim.first,
           .untrimmed_recording = recording.standard().salt,
-          .owner = owning_course()};
+          .owner = owning_course(),
+          .first_cut = first_cut};
 }
 
 std::set<std::string> Lecture::files() const {

@@ -112,6 +112,9 @@ struct Lecture {
   Trim trim;                                // Empty for none. Read it through bounds().
   Frame trim_moved_by = 0;                  // From the start that was asked for, to a key frame.
   std::string original;  // The upload that it came from, which the library keeps.
+  // Before its first trim or replacement since 0.8.0, and otherwise empty. Places of releases that
+  // kept no play count as watched by this.
+  RecordingCut first_cut;
   bool downloads = false;
   std::int64_t binned = 0;  // When a teacher removed it, who can still undo that.
   Copies copies;

@@ -30,7 +30,7 @@ class WarningsLogger final : public rocksdb::Logger {
 
 bool is_known_format(std::string_view format) {
   return format == kFormat || format == "convoy-positions-1" || format == "convoy-positions-2" ||
-         format == "convoy-positions-3";
+         format == "convoy-positions-3" || format == "convoy-positions-4";
 }
 
 rocksdb::Status unknown_format(std::string_view format) {

@@ -28,7 +28,7 @@ inline constexpr std::string_view kErasurePrefix = "\xff/erased/";
 // Present while deleted students' bytes may still be in the files.
 inline constexpr std::string_view kPurgeKey = "\xff/purge";
 
-inline constexpr std::string_view kFormat = "convoy-positions-4";
+inline constexpr std::string_view kFormat = "convoy-positions-5";
 bool is_known_format(std::string_view format);
 rocksdb::Status unknown_format(std::string_view format);
 

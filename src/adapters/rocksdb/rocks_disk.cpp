@@ -322,7 +322,7 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
       items.push_back(&entry);
     }
   }
-  std::ranges::stable_sort(items, {}, &Entry::key);
+  std::ranges::sort(items, {}, &Entry::key);
   std::vector<Entry> stored;
   stored.reserve(items.size());
   // A change is seldom longer than its save, and is in the batch twice: by its key and in the log.
@@ -352,10 +352,7 @@ rocksdb::Status RocksDisk::merge_all(std::vector<Merge>& merges) {
     auto end = first;
     for (; end != items.end() && (*end)->key == key; ++end) {
       const Value& sent = (*end)->value;
-      if (sent == kAbsent) continue;
-      Value left = forgetting_.kept(key, forgetting_.accepted(key, newest, sent));
-      // What an update leads to has the held value in it.
-      newest = is_proposal(sent) && left != kAbsent ? std::move(left) : merged(newest, left);
+      if (sent != kAbsent) newest = merged(newest, forgetting_.kept(key, sent));
     }
     const bool changed = newest != before;
     if (changed) {

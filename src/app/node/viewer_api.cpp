@@ -23,14 +23,15 @@ std::optional<LectureId> lecture_in(std::string_view path, std::string_view suff
   return parse_number<LectureId>(path);
 }
 
-nlohmann::json describe_places(const std::optional<PositionRecord>& record) {
+nlohmann::json describe_places(const std::optional<PositionRecord>& record,
+                               std::uint32_t recording) {
   auto places = nlohmann::json::array();
   if (!record) return places;
   for (const wire::KeptPlace& place : places_for_players(*record)) {
     places.push_back({{"frame", place.frame}, {"viewing", place.viewing}, {"time", place.time}});
     if (place.glance) places.back()["glance"] = true;
-    for (const auto& [first, end] : record->progress.runs)
-      if (first <= place.frame && place.frame < end) places.back()["played_to"] = end;
+    for (const PlayedRun& run : record->played(recording))
+      if (run.first <= place.frame && place.frame < run.end) places.back()["played_to"] = run.end;
   }
   return places;
 }
@@ -81,7 +82,7 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
     return reply(net::text_response(400, "speed must be 75, 100, 125, 150, 175 or 200"));
   }
   store_.read(now, {grant.student, lecture}, now + wire::kLongestAnswer,
-              [this, reply, lecture, student = grant.student,
+              [this, reply, lecture, student = grant.student, recording = info->untrimmed_recording,
                group = RouteKey(lecture, speed, request.zone),
                frames = info->frames](Time answered, const PositionStore::Result& result) {
                 const Frame frame = result.place().value_or(0);
@@ -95,7 +96,7 @@ void ViewerApi::answer_start(Time now, const Grant& grant, LectureId lecture,
                                      {"clock", store_.clock(answered, {student, lecture})}};
                 if (!whole) start["mapless"] = true;
                 if (const auto place = result.place()) start["position"] = *place;
-                if (result.quorum) start["places"] = describe_places(result.record);
+                if (result.quorum) start["places"] = describe_places(result.record, recording);
                 reply({.body = start.dump()});
               });
 }

@@ -6,7 +6,7 @@
 #include "app/site/lecture_lists.h"
 #include "app/site/lecture_site.h"
 #include "base/core/promises.h"
-#include "roles/edge/saving/saves.h"
+#include "roles/edge/saving/position_writer.h"
 
 namespace convoy {
 namespace {
@@ -109,12 +109,11 @@ void PlaceLists::answer(Time now, const Grant& grant, net::HttpFields query,
 // A trim can make a lecture watched with no save, and it stays so when the trim is undone.
 void PlaceLists::keep_watched(Time now, const PositionKey& key, const PositionRecord& record,
                               const LectureCut& cut) {
-  const LectureProgress& held = record.progress;
-  if (!record.watched(cut) || (held.watched && held.recording == cut.recording)) return;
-  const PositionRecord watched{
-      .progress = {.recording = cut.recording, .time = held.time + 1, .watched = true},
-      .generation = record.generation,
-      .day = record.day};
+  const LectureProgress* held = record.progress_in(cut.recording);
+  const std::optional<WallTime> since = record.watched_since(cut);
+  if (!since || (held != nullptr && held->watched)) return;
+  const PositionRecord watched{.progress = {{.recording = cut.recording, .watched = since}},
+                               .day = record.day};
   store_.submit(now, {key, watched, PositionStore::Urgency::kRoutine}, [](Time, const auto&) {});
 }
 
@@ -134,24 +133,21 @@ void PlaceLists::save(Time now, const Grant& grant, LectureId lecture,
   if (!info) return reply(net::text_response(404, "there is no such lecture"));
   if (!kOfAll.charge(now, saves_spent_until_, 1)) return reply(too_many());
 
-  Saves saves(now, store_, {grant.student, lecture}, viewing);
-  saves.set_lecture(*info);
-  using enum PositionStore::Urgency;
-  const PositionStore::Urgency urgency = save->awaited || save->claim ? kSoon : kRoutine;
-  const auto failed = [reply, sequence = save->sequence](Time, const PositionStore::Result&) {
-    reply({.status = 503, .body = wire::encode(wire::EdgeMessage(wire::Unsaved{sequence}))});
-  };
-  auto write = [=, &store = store_,
-                dated = saves.receive(now, *save, /*with_play=*/true)](Time at) mutable {
-    const PlaceUpdate update = saves.update_for(at, dated);
-    store.submit(at, {saves.key(), update, urgency},
-                 [=](Time then, const PositionStore::Result& result) mutable {
-                   if (!result.quorum) return failed(then, result);
-                   const PositionRecord record = result.record.value_or(PositionRecord());
-                   reply({.body = wire::encode(saves.answer(then, dated, record))});
-                 });
-  };
-  with_clock(now, store_, saves.key(), urgency, std::move(write), failed);
+  const auto writer = std::make_shared<PositionWriter>(
+      now, store_, PositionKey{grant.student, lecture}, viewing,
+      [reply](Time, const wire::EdgeMessage& answer) {
+        const auto* unsaved = std::get_if<wire::Unsaved>(&answer);
+        net::HttpResponse response{.body = wire::encode(answer)};
+        if (unsaved != nullptr && unsaved->reason == wire::UnsavedReason::kNoQuorum)
+          response.status = 503;
+        reply(std::move(response));
+      });
+  writer->set_lecture(*info);
+  wire::Save sent = *save;
+  // No connection remembers a ticket, so a claim with no stamp can only count from its arrival.
+  if (sent.claim && !sent.stamp) sent.stamp = store_.clock(now, {grant.student, lecture});
+  if (sent.claim) sent.awaited = true;
+  writer->save(now, sent, /*with_play=*/true);
 }
 
 }  // namespace convoy

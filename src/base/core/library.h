@@ -10,6 +10,14 @@
 
 namespace convoy {
 
+// A recording, and the frames of it that students may have.
+struct RecordingCut {
+  std::uint32_t recording = 0;  // As LectureInfo::untrimmed_recording.
+  Frame first = 0;
+  Frame end = 0;
+  bool operator==(const RecordingCut&) const = default;
+};
+
 struct LectureInfo {
   Frame frames = 0;  // Where it ends, which a trim may put before the recording's end.
   // Frames 0, k, 2k... decode alone; any other needs those since the last such key frame.
@@ -31,6 +39,7 @@ struct LectureInfo {
   // What teachers' figures go by.
   std::uint32_t untrimmed_recording = 0;
   std::string owner;
+  RecordingCut first_cut;  // Before its first known trim or replacement. Empty if it has had none.
 };
 
 // Reads one lecture forwards. Never blocks. For one thread at a time.

@@ -36,8 +36,8 @@ KeyName name_of(std::string_view key);
 // Sorts after every key of the slots before `slot` and before all others. `slot` may be kSlots.
 std::string slot_boundary(Slot slot);
 
-// What can be written to a key. An update is never stored as such.
-using Written = std::variant<PositionRecord, PlaceUpdate, Fact>;
+// What can be written to a key.
+using Written = std::variant<PositionRecord, Fact>;
 
 // Values have no order of their own: combine them with `merged`. One with a single row needs no
 // allocation.
@@ -53,7 +53,6 @@ inline const Value kAbsent{0};
 Value encode_value(const Written& written);
 // Each gives nothing for a value of another kind.
 std::optional<PositionRecord> decode_value(const Value& value);
-std::optional<PlaceUpdate> decode_update(const Value& value);
 std::optional<Fact> decode_fact(const Value& value);
 // Takes the value with which `bytes` begins. Nothing if it is malformed, or of an earlier format.
 std::optional<Value> take_value(std::string_view& bytes);
@@ -68,12 +67,10 @@ Value merged(const Value& one, const Value& other);
 inline bool includes(const Value& whole, const Value& part) { return merged(whole, part) == whole; }
 // That of a record's last write, or 0.
 Day day_of(const Value& value);
-// Gives that day to a record or an update that has none.
+// Gives that day to a record that has none, and to those of its rows that have none.
 Value dated(const Value& value, Day day);
-// Whether it is an update.
-bool is_proposal(const Value& value);
-// Whether a replica may answer a write of `sent` with `answer`. It may turn down an update, and
-// what names its day can be too old to keep.
+// Whether a replica may answer a write of `sent` with `answer`. What names its day can be too old
+// to keep.
 bool honours(const Value& answer, const Value& sent);
 inline std::string_view bytes_of(const Value& value) {
   return {reinterpret_cast<const char*>(value.data()), value.size()};

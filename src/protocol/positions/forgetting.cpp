@@ -8,17 +8,6 @@
 #include "protocol/positions/encoded.h"
 
 namespace convoy::store {
-namespace {
-
-// Whether it is a record that Forgetting::age would leave as it is, as it does nearly all.
-bool is_fresh(const Value& value, const Expiry& expiry) {
-  const Day day = day_of(value);
-  return day != 0 && (expiry.latest == 0 || day <= expiry.latest + 1U) &&
-         day >= std::max(expiry.drop_before, expiry.hide_before) &&
-         day_of_epoch(earliest_time(value)) >= expiry.hide_before;
-}
-
-}  // namespace
 
 PositionKey erasure_key(std::string_view student) {
   XXH128_canonical_t hash;
@@ -58,24 +47,24 @@ bool Forgetting::age(PositionRecord& record) const {
   if (expiry_.latest != 0 && written > expiry_.latest + 1U) {
     if (record.redated == 0) record.redated = expiry_.latest;
     written = record.redated + 1U;
+    for (const Place& row : record.rows) {
+      if (row.day <= expiry_.latest + 1U) written = std::max<std::uint64_t>(written, row.day);
+    }
   }
   if (written < expiry_.drop_before) return false;
-  const auto has_expired = [&](WallTime time) {
-    return (time == 0 ? written : std::min(written, day_of_epoch(time))) < expiry_.hide_before;
-  };
-  const Place* first = record.first();
-  for (Place& row : record.rows) {
-    const PlaceMark* mark = record.mark_of(row.viewing);
-    const bool with_mark = mark != nullptr && mark->hides(row) && has_expired(mark->time);
-    if (has_expired(&row == first ? 0 : row.time) || with_mark) row.frame = kNoPosition;
+  const bool all_expired = written < expiry_.hide_before;
+  const std::optional<Place> first = record.first();
+  for (const Place& row : record.places()) {
+    const Day day = row.day != 0 ? row.day : day_at(row.time);
+    const bool is_first = first && first->viewing == row.viewing;
+    if (!all_expired && (is_first || day == 0 || day >= expiry_.hide_before)) continue;
+    for (Place& copy : record.rows) {
+      if (copy.viewing == row.viewing) copy.frame = kNoPosition;
+    }
   }
-  PlaceMarks& marks = record.marks;
-  marks.erase(std::remove_if(marks.begin(), marks.end(),
-                             [&](const PlaceMark& mark) { return has_expired(mark.time); }),
-              marks.end());
-  if (has_expired(0)) {
-    record.progress = {};
-    record.migrated_frame = 0;
+  if (all_expired) {
+    record.progress.clear();
+    record.old_places.reset();
   }
   return true;
 }
@@ -85,9 +74,7 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
     return fact->keep_until < expiry_.drop_facts_before ? kAbsent : value;
   }
   const PositionRecord* erasure = erasure_of(key);
-  if (erasure == nullptr &&
-      (expiry_.hide_before == 0 || is_erasure(key) || is_fresh(value, expiry_)))
-    return value;
+  if (erasure == nullptr && (expiry_.hide_before == 0 || is_erasure(key))) return value;
   std::optional<PositionRecord> record = decode_value(value);
   if (record && erasure != nullptr) record = merged(*record, *erasure);
   if (!record) return kAbsent;
@@ -97,16 +84,6 @@ Value Forgetting::kept(std::string_view key, const Value& value) const {
     return kAbsent;
   if (expiry_.hide_before != 0 && !age(*record)) return kAbsent;
   return encode_record(*record);
-}
-
-Value Forgetting::accepted(std::string_view key, const Value& held, const Value& sent) const {
-  const std::optional<PlaceUpdate> update = decode_update(sent);
-  if (!update) return sent;
-  // A kept record has its erasure in it.
-  std::optional<PositionRecord> record = decode_value(held);
-  if (const PositionRecord* erasure = record ? nullptr : erasure_of(key)) record = *erasure;
-  const std::optional<PositionRecord> saved = convoy::accepted(record, *update);
-  return saved ? encode_record(*saved) : kAbsent;
 }
 
 Value Forgetting::shown(std::string_view key, const Value& value) const {

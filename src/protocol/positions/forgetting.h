@@ -38,8 +38,6 @@ class Forgetting {
 
   // What is left of a value to be stored. It may be absent.
   Value kept(std::string_view key, const Value& value) const;
-  // What is to be merged into a kept value for `sent`, which may be an update.
-  Value accepted(std::string_view key, const Value& held, const Value& sent) const;
   // What a client is told of a kept value.
   Value shown(std::string_view key, const Value& value) const;
 

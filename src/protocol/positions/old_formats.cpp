@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "protocol/positions/clock_epoch.h"
+#include "protocol/positions/encoded.h"
 #include "protocol/positions/own_facts.h"
 
 namespace convoy::store {
@@ -118,6 +119,7 @@ PositionRecord record_of(OldList list, bool is_erasure) {
     return record;
   }
   record.origin = {generation, list.name.counter, list.name.author};
+  OldPlaces old{generation, record.origin};
   const auto is_restored = [](const Place& place) { return place.client >= kFirstRestoredClient; };
   const bool all_restored = std::ranges::all_of(list.places, is_restored);
   for (std::size_t index = 0; index < list.places.size(); ++index) {
@@ -128,9 +130,16 @@ PositionRecord record_of(OldList list, bool is_erasure) {
     row.generation = generation;
     row.restored = index == 0 ? all_restored : is_restored(row);  // The first stays first.
     row.migrated = true;
-    if (index == 0 && row.frame != kNoPosition) record.migrated_frame = row.frame;
+    row.written = row.clock = row.time;
+    row.day = day_at(row.time);
+    old.saves += row.sequence;
+    if (row.frame != kNoPosition) {
+      if (index == 0) old.first = row.frame;
+      old.furthest = std::max(old.furthest, row.frame);
+    }
     record.rows.push_back(std::move(row));
   }
+  if (!record.rows.empty()) record.old_places = old;
   return merged(record, PositionRecord());
 }
 
@@ -180,10 +189,21 @@ std::optional<Value> unless_note(std::string_view key, std::optional<Value> valu
   return value;
 }
 
+// Takes a value of 0.7.0 or later from the start of `bytes`.
+std::optional<Value> take_recent(std::string_view key, std::string_view& bytes) {
+  if (!bytes.starts_with(kMarkedRecord)) return unless_note(key, take_value(bytes));
+  const std::optional<PositionRecord> record = take_marked_record(bytes);
+  return record ? unless_note(key, encode_record(*record)) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Value> upgraded_value(std::string_view key, std::string_view bytes) {
-  if (old_size(bytes) == 0) return unless_note(key, parse_value(bytes));
+  if (old_size(bytes) == 0) {
+    std::optional<Value> value = take_recent(key, bytes);
+    if (!bytes.empty()) value.reset();
+    return value;
+  }
   if (bytes.size() != old_size(bytes) || !is_key(key)) return std::nullopt;
   if (bytes.starts_with('\3')) {
     std::optional<OldList> list = list_of_format_3(bytes);
@@ -217,7 +237,7 @@ std::optional<std::string> upgraded_entries(std::string_view packed) {
     const std::string_view old = packed.substr(0, old_size(packed));
     packed.remove_prefix(old.size());
     const std::optional<Value> value =
-        old.empty() ? unless_note(key, take_value(packed)) : upgraded_value(key, old);
+        old.empty() ? take_recent(key, packed) : upgraded_value(key, old);
     if (!value || !is_key(key)) return std::nullopt;
     if (*value != kAbsent) append_entry(entries, key, *value);
   }

@@ -2,7 +2,7 @@
 
 #include "protocol/positions/entry.h"
 
-// Reads what releases up to 0.6.0 stored. Every replica must make the same of an old value, and two
+// Reads what releases up to 0.7.0 stored. Every replica must make the same of an old value, and two
 // old values must merge as they did, since a disk of any age may turn up. So this never changes.
 
 namespace convoy::store {

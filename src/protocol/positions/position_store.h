@@ -9,7 +9,7 @@
 
 namespace convoy {
 
-// One register per student and lecture, into which what is `accepted` of each write is `merged`.
+// One register per student and lecture, into which each write is `merged`.
 // Every call gets its callback exactly once, later, on the caller's thread.
 class PositionStore {
  public:
@@ -23,8 +23,7 @@ class PositionStore {
   };
   struct Result {
     bool quorum = false;
-    // With a quorum: all that its replicas held, merged, and now durable. That includes the write,
-    // unless it is an update that they all turned down.
+    // With a quorum: all that its replicas held, merged, and now durable. That includes the write.
     std::optional<PositionRecord> record;
     // The key's shard has not gone back in time since, as by the loss of most of its disks.
     Time intact_since = Time::min();

@@ -21,8 +21,6 @@ struct PositionKey {
   auto operator<=>(const PositionKey&) const = default;
 };
 
-// Microseconds since 1970, or 0 if unknown.
-using WallTime = std::uint64_t;
 // Since 1970, in UTC.
 using Day = std::uint16_t;
 
@@ -32,71 +30,46 @@ inline constexpr Frame kNoPosition = std::numeric_limits<Frame>::max();
 
 // A glance has played fewer frames. Play is counted no further, and unknown play counts as this.
 inline constexpr std::uint16_t kGlanceFrames = 30 * kFramesPerSecond;
-// Inherited from a place that was not found. A replica that lags may presume so of any.
-inline constexpr std::uint16_t kPresumedFrames = kGlanceFrames + 1;
 
-// One viewing's row. Only that viewing's saves change it, but for `turns` and `crowd`.
+// One viewing's row. Of two copies, the one with the higher sequence, or else the one that was
+// written later, gives the place. The fields that are said to rise take the higher of the two.
 struct Place {
   std::uint64_t viewing = 0;
   std::uint64_t sequence = 0;
   Frame frame = 0;
-  WallTime time = 0;         // Of its latest play.
+  WallTime time = 0;         // Of its latest play, but after those that it is known to follow.
   std::uint32_t client = 0;  // Names the browser, so that its reloads push out only its own places.
-  std::uint64_t rank = 0;    // The highest is first.
-  WallTime generation = 0;   // It outlives the erasures up to this one.
-  std::uint16_t played = kGlanceFrames;
-  std::uint16_t inherited = 0;  // The play of the places from which it continued.
-  bool restored = false;        // From another store's backup.
-  bool migrated = false;        // From the list that the record's `origin` names.
-  std::string later;            // Fields of later releases, which stay with their sequence.
-  WallTime age = 0;             // From `renewed()` to `time`.
-  std::uint32_t turns = 0;      // How often it has been pushed out or has come back.
-  std::uint32_t crowd = 0;      // Names the places that were offered instead.
+  std::uint64_t rank = 0;    // Rises. The highest is first.
+  WallTime generation = 0;   // Rises. It outlives the erasures up to this one.
+  std::uint16_t played = kGlanceFrames;  // Rises.
+  std::uint16_t inherited = 0;           // Rises. The play of the places from which it continued.
+  bool restored = false;                 // From another store's backup.
+  bool migrated = false;                 // From the list that the record's `origin` names.
+  bool paused = false;
+  bool pushed_out = false;  // It gives way first, and is offered only if there is room.
+  WallTime clock = 0;       // The edge's, when the viewing saved.
+  WallTime written = 0;     // Rises with any change, also one that another viewing's save makes.
+  std::uint64_t since = 0;  // Rises. Earlier sequences were of another frame, or another press.
+  std::uint64_t left = 0;   // Rises. Another viewing has continued from the sequence before this.
+  Day day = 0;              // Rises. Of its latest save, by a replica's clock. 0 until one has it.
+  std::string later;        // Fields of later releases, which stay with their sequence.
   bool operator==(const Place&) const = default;
 
-  // When it was last pressed, continued from another place, or went on from its own mark. Unlike
-  // `time`, this is no later on a replica that takes the saves late.
-  WallTime renewed() const { return time - std::min(age, time); }
-  void renew(WallTime at) { age = time - std::min(at, time); }
-  bool is_pushed_out() const { return turns % 2 == 1; }
-
-  // Its own and what it inherited.
+  // A save that is repeated leaves it so, whatever its sequence, and one that moves it does not.
+  bool is_left() const { return since < left; }
+  bool is_visible() const { return frame != kNoPosition && !is_left(); }
   std::uint16_t all_played() const { return std::min<int>(played + inherited, kGlanceFrames); }
-  std::uint16_t known_played() const {
-    return inherited == kPresumedFrames ? played : all_played();
-  }
   bool is_glance() const { return all_played() < kGlanceFrames; }
 };
 
-// Says that a viewing's place was left: another viewing continued from it, or the cap took its row.
-struct PlaceMark {
-  std::uint64_t viewing = 0;
-  Frame frame = 0;
-  WallTime time = 0;                     // The row was renewed earlier,
-  std::uint16_t played = kGlanceFrames;  // and had played no more than this in all.
-  WallTime generation = 0;               // The row's.
-  std::uint64_t dropped = 0;             // Its sequence, if the cap took it.
-  std::uint32_t serial = 0;              // Of too many marks, the highest stay.
-  std::uint16_t inherited = 0;           // The row's, for when the viewing goes on.
-  bool operator==(const PlaceMark&) const = default;
-
-  // Whoever made the mark may have lagged, so it says nothing of a row that is more than it saw.
-  // The row that continued is renewed with its mark, so no two rows can hide each other.
-  bool hides(const Place& row) const {
-    return row.frame == frame && row.renewed() < time && row.known_played() <= played;
-  }
-  bool drops(const Place& row) const {
-    return dropped != 0 && row.sequence <= dropped && row.renewed() < time &&
-           row.all_played() <= played;
-  }
-};
+// What two copies of a row say together.
+Place joined(const Place& one, const Place& other);
 
 // What all viewings together have played of one recording.
 struct LectureProgress {
   std::uint32_t recording = 0;
-  WallTime time = 0;  // Of the latest save. Between two recordings, the later stays.
-  PlayedRuns runs;    // Joined.
-  bool watched = false;
+  PlayedRuns runs;                  // Joined.
+  std::optional<WallTime> watched;  // The latest generation whose play has made it so.
   bool operator==(const LectureProgress&) const = default;
 };
 
@@ -104,6 +77,9 @@ struct LectureProgress {
 struct LectureCut {
   std::uint32_t recording = 0;  // A trim does not change it.
   PlayedRun frames;
+  // The same before its first known change, which is what releases up to 0.6.0 will have played.
+  std::uint32_t first_recording = recording;
+  PlayedRun first_frames = frames;
   bool operator==(const LectureCut&) const = default;
 };
 
@@ -115,67 +91,82 @@ struct ListName {
   auto operator<=>(const ListName&) const = default;
 };
 
+// How far the student was by such a list, as those releases kept no play. The highest stays.
+struct OldPlaces {
+  WallTime generation = 0;
+  ListName name;
+  std::uint64_t saves = 0;  // Rose with each save under that name.
+  Frame first = 0;
+  Frame furthest = 0;
+  std::uint32_t recording = 0;  // They are of this one or an earlier. 0 if that is not known.
+  auto operator<=>(const OldPlaces&) const = default;
+};
+
 inline constexpr std::size_t kMostPlaces = 4;  // That are offered, and one glance.
-inline constexpr std::size_t kMostRows = 8;    // After a save. A merge may give more.
-inline constexpr std::size_t kMostMarks = 16;
 
 // Of different viewings. The first is where the student left off.
 using Places = boost::container::static_vector<Place, kMostPlaces + 1>;
 using PlaceRows = boost::container::small_vector<Place, 2>;
-using PlaceMarks = boost::container::small_vector<PlaceMark, 2>;
 
 struct PositionRecord {
-  PlaceRows rows;    // By rising viewing, once merged or encoded.
-  PlaceMarks marks;  // Likewise.
-  LectureProgress progress;
+  // By rising viewing and sequence, once merged or encoded. After writes that crossed, a viewing
+  // has several copies, as one may yet be removed and the other not. So read them by `places`.
+  PlaceRows rows;
+  boost::container::small_vector<LectureProgress, 1> progress;  // By rising recording, likewise.
   WallTime generation = 0;  // Of the student's latest erasure. Nothing earlier is kept.
   WallTime erased = 0;      // When that was made.
+  WallTime floor = 0;       // No row that was written earlier is kept.
   ListName origin;
-  Frame migrated_frame = 0;  // Of the first place in that list, which told whether it was watched.
-  Day day = 0;               // Of the last write, or 0. It orders nothing.
-  Day redated = 0;           // Stands for a `day` that has turned out to be in the future.
+  std::optional<OldPlaces> old_places;
+  Day day = 0;      // Of the last write, or 0. It orders nothing.
+  Day redated = 0;  // Stands for a `day` that has turned out to be in the future.
 
   bool operator==(const PositionRecord&) const = default;
 
-  // Null if the viewing has none.
-  const Place* row_of(std::uint64_t viewing) const;
-  const PlaceMark* mark_of(std::uint64_t viewing) const;
-  // A mark for that row at its frame, which outlasts those that the record has.
-  PlaceMark mark_for(const Place& row, WallTime time) const;
+  // One row for each viewing.
+  PlaceRows places() const;
+  std::optional<Place> row_of(std::uint64_t viewing) const;
+  // Null if nothing of that recording was played.
+  const LectureProgress* progress_in(std::uint32_t recording) const;
+  // Joined, whatever their generations.
+  PlayedRuns played(std::uint32_t recording) const;
   // No time or generation in it is later.
   WallTime latest() const;
   // Whether it says nothing of the student, but perhaps that they were erased.
   bool empty() const;
+  // Whether merging it with itself would change nothing.
+  bool is_in_order() const;
+  // Calls `visit` with the generation of each thing that an erasure could remove.
+  void for_each_generation(const auto& visit) {
+    for (Place& row : rows) visit(row.generation);
+    for (LectureProgress& part : progress) {
+      for (PlayedRun& run : part.runs) visit(run.generation);
+      if (part.watched) visit(*part.watched);
+    }
+    if (old_places) visit(old_places->generation);
+  }
+  // Makes all that it holds outlive that erasure.
+  void outlive(WallTime erasure);
 
   // What is offered is decided on reading, by these (offers.cpp).
-  // Whether the row is neither hidden nor forgotten.
-  bool is_visible(const Place& row) const;
-  // The row where the student left off, or null.
-  const Place* first() const;
+  // The row where the student left off.
+  std::optional<Place> first() const;
   std::optional<Frame> place() const;
   // The places to offer. Behind the first, the latest leads, and restored ones come last.
   Places shown() const;
-  // The record with the places that it does not offer noted as pushed out, and no others. Nothing
-  // if it has that already. Notes count only beside the crowd that they name, as a lagging replica
-  // may have seen other places, unless they are `trusted`: only one save has come since they held.
-  std::optional<PositionRecord> with_turns(bool trusted) const;
-  bool watched(const LectureCut& cut) const;
+  // Notes which real places are not offered, so that none of them returns instead of another.
+  // Requires one copy of each row, and a time after all of theirs.
+  void note_pushed_out(WallTime written);
+
+  // watched.cpp
+  bool watched(const LectureCut& cut) const { return watched_since(cut).has_value(); }
+  // As LectureProgress::watched, by what is stored or by the cut.
+  std::optional<WallTime> watched_since(const LectureCut& cut) const;
 };
 
-// A save. Each replica makes the viewing's row of it, by `accepted`.
-struct PlaceUpdate {
-  Place place;  // Its rank and what it inherits are left to the replica.
-  Day day = 0;
-  // The viewing has played since then, and wants to be first. 0 if it does not.
-  WallTime played_after = 0;
-  bool claim = false;         // A press has begun a sitting, which may have continued from a place.
-  bool paused = false;        // `place.time` is when it stopped playing.
-  std::optional<Frame> from;  // Of the place from which it says that it continued.
-  std::optional<Frame> began_at;   // It continued from a place there, if there is one.
-  std::optional<PlayedRuns> runs;  // Nothing if the player does not tell.
-  LectureCut cut;
-  bool operator==(const PlaceUpdate&) const = default;
-};
+inline bool lists(const Places& places, const Place& place) {
+  return std::ranges::count(places, place.viewing, &Place::viewing) > 0;
+}
 
 // An erasure is dated so much late, to stop a device whose edge's clock is a little ahead.
 inline constexpr Duration kErasureMargin = 1s;
@@ -184,12 +175,7 @@ inline PositionRecord erasure_at(WallTime generation) {
   return {.generation = generation, .erased = generation};
 }
 
-// Replicas agree whatever order writes come in, and however often. Only what the cap, an erasure or
-// a new recording has removed can make the order matter, and then a merge of the two results has
-// the more.
+// All that a replica does with a write. Any order, grouping and repetition give one result.
 PositionRecord merged(const PositionRecord& one, const PositionRecord& other);
-// What a replica that holds `held` holds after `update`. Nothing if it stays as it is.
-std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
-                                       const PlaceUpdate& update);
 
 }  // namespace convoy

@@ -1,191 +1,283 @@
+#include "protocol/positions/update.h"
+
 #include <algorithm>
 #include <tuple>
 
 #include "base/core/promises.h"
-#include "protocol/positions/record.h"
-
-// How a replica makes a viewing's row of a save. One that lags may judge otherwise, and the merge
-// of the two then has the higher rank, the later time and every mark.
 
 namespace convoy {
 namespace {
 
-// A viewing that has saved this lately may be playing.
-constexpr WallTime kLiveFor = 60s / 1us;
-
-// The row of another viewing at a frame from which this one may have continued. It is visible if
-// any such is, and then the one that comes first.
-const Place* source_of(const PositionRecord& held, const PlaceUpdate& update) {
-  const Place* first = held.first();
-  const auto order = [&](const Place& row) {
-    return std::tuple(held.is_visible(row), &row == first, row.time);
-  };
-  const Place* source = nullptr;
-  for (const Place& row : held.rows) {
-    const bool fits = row.frame == update.from || row.frame == update.began_at;
-    if (fits && row.viewing != update.place.viewing && row.frame != kNoPosition &&
-        (source == nullptr || order(row) > order(*source)))
-      source = &row;
-  }
-  return source;
-}
-
-// A player that does not tell has played from one save to the next, if it had the time.
-PlayedRuns runs_of(const PlaceUpdate& update, const Place* own) {
+// A player that does not tell has played from one save to the next, if it had the time. Across an
+// outage, it must also have needed that time.
+PlayedRuns runs_of(const PlaceUpdate& update, const std::optional<Place>& own) {
   if (update.runs) return *update.runs;
   const Place& saved = update.place;
-  if (own == nullptr || own->frame >= saved.frame) return {};
-  const Duration elapsed = (saved.time - std::min(saved.time, own->time)) * 1us;
-  const Duration most = std::min<Duration>(elapsed + 1s, 2 * promise::kSaveInterval);
-  if (saved.frame - own->frame > frames_in(most, 2 * kNormalSpeed)) return {};
+  if (!own || own->frame >= saved.frame || own->sequence >= saved.sequence) return {};
+  const Frame frames = saved.frame - own->frame;
+  const WallTime earlier = own->clock != 0 ? own->clock : own->time;
+  const Duration elapsed = (saved.time - std::min(saved.time, earlier)) * 1us;
+  const Duration usual = std::min<Duration>(elapsed + 1s, 2 * promise::kSaveInterval);
+  const bool played_through = !own->paused && elapsed < 24h &&
+                              frames >= frames_in(elapsed, 2 * kNormalSpeed / 3) &&
+                              frames <= frames_in(elapsed + 1s, 2 * kNormalSpeed);
+  if (frames > frames_in(usual, 2 * kNormalSpeed) && !played_through) return {};
   return {{own->frame, saved.frame}};
 }
 
-std::uint16_t inheritance_from(const Place& source) {
-  return source.known_played() < source.all_played() ? kPresumedFrames : source.all_played();
+LectureProgress play_of(const PlaceUpdate& update, const std::optional<Place>& own,
+                        WallTime generation) {
+  LectureProgress play{update.cut.recording, runs_of(update, own)};
+  for (PlayedRun& run : play.runs) run.generation = generation;
+  return play;
 }
 
-// Gives the row its rank and time. `after` is later than all that the record holds.
-void rank_and_date(Place& row, const PositionRecord& held, const PlaceUpdate& update, bool leads,
-                   WallTime after) {
-  if (!update.paused) row.time = std::max(row.time, after);
-  row.time = std::max(row.time, held.generation + 1);
-  const Place* first = held.first();
-  const bool is_first = first != nullptr && first->viewing == row.viewing;
-  if (!leads && !is_first) return;
-  const WallTime since = first == nullptr || is_first ? 1 : first->time + 1;
-  row.time = std::max(row.time, since);
-  // As a date, it stays above what a disk from before a loss of data may bring.
-  row.rank = std::clamp(update.played_after, since, row.time);
-  for (const Place& other : held.rows) {
-    if (!is_first) row.rank = std::max(row.rank, other.rank + 1);
-  }
-}
-
-// What the save adds to the record, without what was played.
-PositionRecord row_and_mark(const PositionRecord& held, const PlaceUpdate& update) {
+// The viewing's row after a save that is no earlier than `own`.
+Place moved(const std::optional<Place>& own, const PlaceUpdate& update, WallTime written) {
   Place row = update.place;
-  const Place* own = held.row_of(row.viewing);
-  const PlaceMark* mark = held.mark_of(row.viewing);
-  const Place* first = held.first();
-  const bool listed = own != nullptr && held.is_visible(*own);
-  const bool repeats = own != nullptr && own->sequence == row.sequence;
-  const bool overtakes =
-      first == nullptr || (first->viewing != row.viewing && update.played_after > first->time);
-  // A retry has the same frame, and may have a new sequence.
-  const bool spent = !listed && mark != nullptr && mark->frame == row.frame &&
-                     (update.from != row.frame || repeats);
-  PositionRecord change;
-  const bool rises = own != nullptr && own == first && update.played_after > own->rank;
-  if (!overtakes && !rises && (spent || repeats)) {
-    // It is acknowledged, so nothing earlier may move it.
-    if (own != nullptr && !repeats && own->frame == row.frame) {
-      change.rows = {*own};
-      change.rows[0].sequence = row.sequence;
-      change.rows[0].migrated = false;
+  row.generation = std::min(row.generation, row.clock);
+  row.written = written;
+  if (!own) return row;
+  if (own->sequence == row.sequence && own->frame != kNoPosition) row.frame = own->frame;
+  const bool stays = own->frame == row.frame;
+  row.time = stays && own->paused && row.paused ? own->time : std::max(row.time, own->time);
+  row.pushed_out = stays && own->pushed_out;
+  row = joined(*own, row);
+  row.day = 0;
+  return row;
+}
+
+// Decides one save. `record_` has one copy of each row, and each that changes is written anew.
+class Decision {
+ public:
+  Decision(const PositionRecord& read, const PlaceUpdate& update)
+      : update_(update),
+        record_(read),
+        own_(read.row_of(update.place.viewing)),
+        written_(std::max({update.place.clock, update.place.time, read.latest() + 1})) {
+    record_.rows = read.places();
+    record_.day = 0;
+  }
+
+  std::optional<PositionRecord> take() && {
+    const Place& saved = update_.place;
+    const bool follows_erasure = saved.generation >= record_.generation;
+    if (!own_ && !follows_erasure) return std::nullopt;
+    record_.note_pushed_out(written_++);
+    if (!own_ || own_->sequence <= saved.sequence) {
+      add_play(save_row());
+    } else if (follows_erasure) {
+      // It may be the last of an earlier sitting, and no later one tells what that played.
+      Place& row = *find(saved.viewing);
+      row.played = std::max(row.played, saved.played);
+      add_play(std::max(record_.generation, std::min(saved.generation, saved.clock)));
     }
-    return change;
+    record_.note_pushed_out(written_);
+    cap();
+    return merged(record_, {});
   }
-  if (repeats && own->frame != kNoPosition) row.frame = own->frame;
 
-  const bool is_new = own == nullptr && mark == nullptr;
-  const Place* source = !listed || update.claim ? source_of(held, update) : nullptr;
-  // A place that has moved on since is not found, and what it had played is unknown.
-  row.inherited = source != nullptr       ? inheritance_from(*source)
-                  : is_new && update.from ? kPresumedFrames
-                                          : 0;
-  // An edge repeats the row's rank in every save, which tells of no press.
-  const bool echoes = own != nullptr && update.played_after == own->rank;
-  WallTime renewed = echoes ? own->renewed() : std::min(update.played_after, row.time);
-  if (mark != nullptr) {
-    row.inherited = std::max(row.inherited, mark->inherited);
-    row.played = std::max<int>(row.played, mark->played - mark->inherited);
-    renewed = std::max(renewed, mark->time);
+ private:
+  PlaceRows::iterator find(std::uint64_t viewing) {
+    return std::ranges::lower_bound(record_.rows, viewing, {}, &Place::viewing);
   }
-  // It is judged afresh, unless this is a retry.
-  if (own != nullptr && own->is_pushed_out() &&
-      (overtakes || own->frame != row.frame || update.from == row.frame))
-    row.turns = own->turns + 1;
-  row.time = std::max(row.time, renewed);
-  WallTime after = 0;
-  for (const Place& other : held.rows) after = std::max(after, other.time + 1);
-  rank_and_date(row, held, update, overtakes || first->restored || source == first, after);
-  if (source != nullptr && held.is_visible(*source)) {
-    change.marks = {held.mark_for(*source, std::max(update.place.time, source->renewed() + 1))};
-    renewed = std::max(renewed, change.marks[0].time);
-    row.time = std::max({row.time, source->time + 1, renewed});
-  }
-  row.renew(renewed);
-  row.generation = std::clamp(row.generation, held.generation, row.time);
-  if (mark != nullptr) row.generation = std::max(row.generation, mark->generation);
-  change.rows.push_back(std::move(row));
-  return change;
-}
 
-// Marks that drop as many rows as are too many, of those that are not offered. A real place stays,
-// as a replica that lags may see more of them than there are.
-PositionRecord cap(const PositionRecord& record, const Place& saved) {
-  const Places offered = record.shown();
-  std::vector<const Place*> spare;
-  for (const Place& row : record.rows) {
-    const bool is_offered = std::ranges::count(offered, row.viewing, &Place::viewing) > 0;
-    const bool is_real = record.is_visible(row) && !row.is_glance();
-    if (!is_offered && !is_real && row.viewing != saved.viewing) spare.push_back(&row);
-  }
-  std::ranges::sort(spare, {}, [&](const Place* row) {
-    return std::tuple(row->time + kLiveFor > saved.time, record.is_visible(*row), row->time,
-                      row->viewing);
-  });
-  spare.resize(std::min({record.rows.size() - kMostRows, kMostMarks / 2, spare.size()}));
-  PositionRecord change;
-  for (const Place* row : spare) {
-    change.marks.push_back(record.mark_for(*row, row->time + 1));
-    change.marks.back().dropped = std::max<std::uint64_t>(row->sequence, 1);
-  }
-  return change;
-}
+  // Returns its generation.
+  WallTime save_row() {
+    const std::optional<Place> own = record_.row_of(update_.place.viewing);
+    const std::optional<Place> first = record_.first();
+    Place row = moved(own, update_, written_);
+    row.generation = std::max(row.generation, record_.generation);
+    const bool is_first = first && first->viewing == row.viewing;
+    const bool repeats = own && own->sequence == row.sequence;
+    const bool overtakes =
+        !is_first && (!first || plays_after(*first) || led_before_a_loss(*first));
+    if (!own && !overtakes && !is_playing() && row.time < record_.floor) mind_the_floor(row);
+    if (!own && record_.floor != 0 && update_.stored_before) row.inherited = kGlanceFrames;
+    const bool asks = update_.from == row.frame;
+    if (!repeats && (overtakes || asks)) row.since = own ? row.sequence : 0;
+    if (overtakes || asks || (repeats && is_playing())) row.pushed_out = false;
+    if (asks && !own) row.left = 0;
 
-std::optional<PositionRecord> with_save(const PositionRecord& held, const PlaceUpdate& update) {
-  const Place& saved = update.place;
-  const Place* own = held.row_of(saved.viewing);
-  const PlaceMark* mark = held.mark_of(saved.viewing);
-  const bool follows_erasure = saved.generation >= held.generation;
-  if (own == nullptr && mark == nullptr && !follows_erasure) return std::nullopt;
-  const bool late = own != nullptr ? saved.sequence < own->sequence
-                                   : mark != nullptr && saved.sequence <= mark->dropped;
-  // It may be the last of an earlier sitting, and no later one tells what that played.
-  const bool adds_play = follows_erasure && update.runs && !update.runs->empty() &&
-                         update.cut.recording == held.progress.recording;
-  if (late && !adds_play) return std::nullopt;
-
-  PositionRecord change = late ? PositionRecord() : row_and_mark(held, update);
-  // That play also ends a glance. It would lift a mark, so a replaced row does not get it.
-  if (late && own != nullptr && held.is_visible(*own)) {
-    change.rows = {*own};
-    change.rows[0].played = std::max(own->played, saved.played);
+    if (row.is_visible()) {
+      const Place* source = repeats ? nullptr : continue_from(row, first);
+      const bool leads = overtakes || (!is_first && first->restored) ||
+                         (source != nullptr && source->viewing == first->viewing);
+      date(row, leads || is_first);
+      if (leads) lead(row, first);
+      if (is_first) stay_first(row, *own, repeats);
+    }
+    row.written = written_ = std::max(written_, row.time);
+    own ? void(*find(row.viewing) = row) : void(record_.rows.insert(find(row.viewing), row));
+    return row.generation;
   }
-  change.generation = held.generation;
-  change.day = update.day;
-  if (held.redated != 0) change.redated = update.day;
-  const bool new_recording = update.cut.recording != held.progress.recording;
-  change.progress = {update.cut.recording,
-                     std::max(saved.time, held.progress.time + (new_recording ? 1 : 0)),
-                     joined(runs_of(update, own))};
-  PositionRecord record = merged(held, change);
-  record.progress.watched = record.watched(update.cut) || record.progress.watched;
-  if (auto turned = record.with_turns(/*trusted=*/true)) record = *std::move(turned);
-  if (record.rows.size() > kMostRows) record = merged(record, cap(record, saved));
-  return record;
-}
+
+  bool is_playing() const { return !update_.place.paused && update_.held_up == 0s; }
+
+  bool plays_after(const Place& first) const {
+    return update_.played_after > first.time && !gives_way(update_, record_);
+  }
+
+  // The store has lost its lead, unless the first place was saved since that loss.
+  bool led_before_a_loss(const Place& first) const {
+    const bool saved_since = update_.intact_since != 0 && update_.intact_since <= first.clock &&
+                             first.clock <= update_.place.clock;
+    return update_.was_first > first.time && !saved_since;
+  }
+
+  // The cap may have taken this very save's row, which had been left or pushed out.
+  void mind_the_floor(Place& row) const {
+    row.pushed_out = true;
+    if (update_.stored_before && update_.pressed_by == 0) row.left = row.sequence + 1;
+  }
+
+  // Notes that the place from which the viewing continued is left, and returns its row.
+  const Place* continue_from(Place& row, const std::optional<Place>& first) {
+    const auto order = [&](const Place& other) {
+      return std::tuple(other.is_visible(), first && other.viewing == first->viewing, other.time);
+    };
+    Place* source = nullptr;
+    for (Place& other : record_.rows) {
+      const bool fits = other.frame == update_.from || other.frame == update_.began_at;
+      if (fits && other.viewing != row.viewing && other.frame != kNoPosition &&
+          (source == nullptr || order(other) > order(*source)))
+        source = &other;
+    }
+    // A place that has moved on since is not found, and what it had played is unknown.
+    if (source == nullptr && !own_ && update_.from) row.inherited = kGlanceFrames;
+    if (source == nullptr) return nullptr;
+    row.inherited = std::max(row.inherited, source->all_played());
+    if (!source->is_visible()) return nullptr;
+    source->left = source->sequence + 1;
+    source->written = written_;
+    row.time = std::max(row.time, source->time + 1);
+    // So that no two rows hide each other.
+    if (own_) row.since = row.sequence;
+    return source;
+  }
+
+  // Clocks may have been wrong, so it is dated after the places that it is known to follow. The
+  // first place's time is what others must beat, so that is never put earlier.
+  void date(Place& row, bool is_first) const {
+    const WallTime stated = update_.place.time;
+    const WallTime earliest = stated - std::min<WallTime>(stated, update_.held_up / 1us);
+    const bool repeats_pause = own_ && own_->paused && row.paused && own_->frame == row.frame;
+    if (!is_first && earliest < stated && !repeats_pause) row.time = std::max(earliest, row.rank);
+    row.time = std::max(row.time, record_.generation + 1);
+    for (const Place& other : record_.rows) {
+      if (other.viewing != row.viewing &&
+          (is_playing() || (!repeats_pause && other.clock != 0 && other.clock < earliest)))
+        row.time = std::max(row.time, other.time + 1);
+    }
+  }
+
+  // As a date, the rank stays above what a disk from before a loss of data may bring.
+  void lead(Place& row, const std::optional<Place>& first) const {
+    const WallTime since = first ? first->time + 1 : 1;
+    row.time = std::max({row.time, update_.place.time, since});
+    const WallTime played = std::max(update_.played_after, update_.was_first);
+    row.rank = std::max(row.rank, played != 0 ? std::clamp(played, since, row.time) : row.time);
+    for (const Place& other : record_.rows) {
+      if (other.viewing != row.viewing) row.rank = std::max(row.rank, other.rank + 1);
+    }
+  }
+
+  // Whoever overtakes it has seen the save that a quorum holds, and takes a rank above its time.
+  // So that time is a safe rank, which a claim that failed and turns up later does not beat.
+  void stay_first(Place& row, const Place& own, bool repeats) const {
+    const WallTime pressed = repeats && update_.claim ? row.time : update_.played_after;
+    row.rank = std::max({row.rank, own.time, std::min(pressed, row.time)});
+  }
+
+  void add_play(WallTime generation) {
+    record_ = merged(record_, {.progress = {play_of(update_, own_, generation)}});
+    LectureProgress more{update_.cut.recording, {}, record_.watched_since(update_.cut)};
+    const LectureProgress* held = record_.progress_in(more.recording);
+    if (held != nullptr && held->runs.size() > kMostPlayedRuns)
+      more.runs = with_fewer_gaps(held->runs, kMostPlayedRuns);
+    record_.progress.push_back(std::move(more));
+  }
+
+  // The floor lasts, so no old copy brings back what it removes.
+  void cap() {
+    if (record_.rows.size() <= kMostRows) return;
+    const Places offered = record_.shown();
+    std::vector<WallTime> spare;
+    for (const Place& row : record_.rows) {
+      if (!lists(offered, row)) spare.push_back(std::max(row.written, row.generation));
+    }
+    std::ranges::sort(spare);
+    record_.floor = std::max(record_.floor, spare[record_.rows.size() - kMostRows]);
+    for (Place& row : record_.rows) {
+      if (row.written < record_.floor && lists(offered, row)) row.written = written_;
+    }
+  }
+
+  const PlaceUpdate& update_;
+  PositionRecord record_;
+  std::optional<Place> own_;  // As it was read.
+  WallTime written_;
+};
 
 }  // namespace
 
-std::optional<PositionRecord> accepted(const std::optional<PositionRecord>& held,
-                                       const PlaceUpdate& update) {
-  if (!held) return with_save({}, update);
-  // A merge may have changed what is offered.
-  const std::optional<PositionRecord> turned = held->with_turns(/*trusted=*/false);
-  return with_save(turned ? *turned : *held, update);
+PositionRecord own_change(const std::optional<Place>& known, bool was_first,
+                          const PlaceUpdate& update) {
+  const Place& saved = update.place;
+  Place row = moved(known, update, std::max(saved.clock, known ? known->written + 1 : 0));
+  if (known && was_first) row.rank = std::max(row.rank, known->time);
+  return {.rows = {row}, .progress = {play_of(update, known, row.generation)}};
+}
+
+std::optional<PositionRecord> accepted(const PositionRecord& read, const PlaceUpdate& update) {
+  return Decision(read, update).take();
+}
+
+// A cap removes only what is older than most of the rows that its read showed, and any later answer
+// shows those too.
+bool holds(const PositionRecord& answer, const PlaceUpdate& update) {
+  const Place* own = nullptr;
+  for (const Place& copy : answer.rows) {
+    if (copy.viewing == update.place.viewing) own = &copy;
+  }
+  if (own == nullptr || own->sequence < update.place.sequence) return false;
+  const auto is_later = [&](const Place& row) { return row.written > own->written; };
+  return own->sequence > update.place.sequence ||
+         std::ranges::count_if(answer.rows, is_later) <= std::ptrdiff_t{kMostRows / 2};
+}
+
+bool changes_offers(const PositionRecord& next, const PositionRecord& answer) {
+  const auto state = [](const Place& row) {
+    return std::tuple(row.viewing, row.is_left(), row.pushed_out, row.is_glance());
+  };
+  return answer.rows.size() > 2 * kMostRows ||
+         !std::ranges::equal(next.rows, answer.places(), {}, state, state) ||
+         (next.rows.size() > 1 &&
+          !std::ranges::equal(next.shown(), answer.shown(), {}, state, state));
+}
+
+bool improves(const PositionRecord& next, const PositionRecord& answer, const PlaceUpdate& update) {
+  if (next.progress != answer.progress) return true;
+  const std::optional<Place> first = answer.first();
+  if (!first || first->viewing != update.place.viewing) return false;
+  // A disk from before a loss could beat its rank, or a save that crossed its claim.
+  const Place& own = *first;
+  WallTime rival = update.intact_since;
+  for (const Place& other : answer.rows) {
+    if (update.claim && other.viewing != own.viewing) rival = std::max(rival, other.time + 1);
+  }
+  return own.rank < rival && next.row_of(own.viewing).value_or(own).rank > own.rank;
+}
+
+bool gives_way(const PlaceUpdate& update, const PositionRecord& record) {
+  if (!update.claim || update.pressed_by == 0) return false;
+  const std::optional<Place> first = record.first();
+  const WallTime now = update.place.clock;
+  // A row's generation is the date of its latest press, or that of an erasure.
+  return first && !first->paused && !first->restored &&
+         first->generation > std::max(update.pressed_by, record.generation) &&
+         first->generation <= first->clock && first->clock <= now &&
+         now - first->clock < 2 * promise::kSaveInterval / 1us;
 }
 
 }  // namespace convoy

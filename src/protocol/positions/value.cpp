@@ -8,28 +8,22 @@
 namespace convoy::store {
 namespace {
 
-// A value's first byte. 1 to 4 were records and updates of earlier formats.
+// A value's first byte. The others up to 7 were records and updates of earlier formats.
 constexpr unsigned char kFact = 5;
-constexpr unsigned char kRecord = 6;
-constexpr unsigned char kUpdate = 7;
+constexpr unsigned char kRecord = 8;
 
-// A record's flags. Each but the last says that some fields are there, as they are not all zero.
+// A record's flags. Each says that some fields are there, as they are not all zero.
 constexpr unsigned char kHasErasure = 1;
 constexpr unsigned char kHasOrigin = 2;
-constexpr unsigned char kHasProgress = 4;
+constexpr unsigned char kHasOldPlaces = 4;
 constexpr unsigned char kIsRedated = 8;
-constexpr unsigned char kIsWatched = 16;
+constexpr unsigned char kHasFloor = 16;
 // A row's.
 constexpr unsigned char kRestored = 1;
 constexpr unsigned char kMigrated = 2;
-constexpr unsigned char kHasAge = 4;
-constexpr unsigned char kHasTurns = 8;
-// An update's.
-constexpr unsigned char kClaim = 1;
-constexpr unsigned char kPaused = 2;
-constexpr unsigned char kHasFrom = 4;
-constexpr unsigned char kHasBeganAt = 8;
-constexpr unsigned char kHasRuns = 16;
+constexpr unsigned char kPaused = 4;
+constexpr unsigned char kPushedOut = 8;
+constexpr unsigned char kHasClock = 16;  // It differs from `written`.
 
 constexpr std::size_t kUsualValueBytes = 80;  // Or more.
 
@@ -49,120 +43,89 @@ struct Writer {
   }
 };
 
-// Reads zeros once the bytes have run out.
-struct Reader {
-  std::string_view rest;
-  bool valid = true;
-
-  template <std::integral... Numbers>
-  void operator()(Numbers&... numbers) {
-    valid = valid && rest.size() >= (sizeof numbers + ...);
-    if (!valid) return static_cast<void>(((numbers = 0), ...));
-    const char* next = rest.data();
-    rest.remove_prefix((sizeof numbers + ...));
-    (take(next, numbers), ...);
-  }
-  template <typename Number>
-  static void take(const char*& next, Number& number) {
-    Number big = 0;
-    std::memcpy(&big, next, sizeof big);
-    number = boost::endian::big_to_native(big);
-    next += sizeof big;
-  }
-  void require(bool holds) { valid = valid && holds; }
-};
-
-void row_fields(auto& io, auto& row, auto& flags, auto& later_bytes) {
-  io(row.viewing, row.sequence, row.frame, row.time, row.client, row.rank, row.generation,
-     row.played, row.inherited, flags, later_bytes);
-  if ((flags & kHasAge) != 0) io(row.age);
-  if ((flags & kHasTurns) != 0) io(row.turns, row.crowd);
+// LEB128, in its shortest form.
+void write_short(Writer& out, std::uint64_t number) {
+  for (; number >= 0x80; number >>= 7) out.value.push_back(number | 0x80);
+  out.value.push_back(number);
 }
 
-void mark_fields(auto& io, auto& mark) {
-  io(mark.viewing, mark.frame, mark.time, mark.played, mark.generation, mark.dropped, mark.serial,
-     mark.inherited);
+std::uint64_t read_short(Reader& in) {
+  std::uint64_t number = 0;
+  std::uint8_t byte = 0x80;
+  for (int shift = 0; byte >= 0x80 && in.valid; shift += 7) {
+    in(byte);
+    in.require((byte != 0 || shift == 0) && (shift < 63 || byte == 1));
+    number |= std::uint64_t{byte & 0x7fU} << shift;
+  }
+  return number;
+}
+
+void row_fields(auto& io, auto& row, auto& flags) {
+  io(row.viewing, row.frame, row.time, row.client, row.rank, row.generation, row.written,
+     row.played, row.inherited, row.day, flags);
+  if ((flags & kHasClock) != 0) io(row.clock);
 }
 
 void optional_fields(auto& io, auto& record, unsigned char flags) {
-  auto& origin = record.origin;
+  const auto name_fields = [&](auto& name) { io(name.generation, name.counter, name.author); };
   if ((flags & kHasErasure) != 0) io(record.generation, record.erased);
-  if ((flags & kHasOrigin) != 0)
-    io(origin.generation, origin.counter, origin.author, record.migrated_frame);
-  if ((flags & kHasProgress) != 0) io(record.progress.recording, record.progress.time);
+  if ((flags & kHasOrigin) != 0) name_fields(record.origin);
+  if (auto& old = record.old_places) {
+    name_fields(old->name);
+    io(old->generation, old->saves, old->first, old->furthest, old->recording);
+  }
   if ((flags & kIsRedated) != 0) io(record.redated);
+  if ((flags & kHasFloor) != 0) io(record.floor);
 }
 
 unsigned char flags_of(const PositionRecord& record) {
   return flag_if(record.generation != 0 || record.erased != 0, kHasErasure) |
-         flag_if(record.origin != ListName() || record.migrated_frame != 0, kHasOrigin) |
-         flag_if(record.progress.recording != 0 || record.progress.time != 0, kHasProgress) |
-         flag_if(record.redated != 0, kIsRedated) | flag_if(record.progress.watched, kIsWatched);
+         flag_if(record.origin != ListName(), kHasOrigin) |
+         flag_if(record.old_places.has_value(), kHasOldPlaces) |
+         flag_if(record.redated != 0, kIsRedated) | flag_if(record.floor != 0, kHasFloor);
 }
 
 unsigned char flags_of(const Place& row) {
   return flag_if(row.restored, kRestored) | flag_if(row.migrated, kMigrated) |
-         flag_if(row.age != 0, kHasAge) | flag_if(row.turns != 0 || row.crowd != 0, kHasTurns);
-}
-
-unsigned char flags_of(const PlaceUpdate& update) {
-  return flag_if(update.claim, kClaim) | flag_if(update.paused, kPaused) |
-         flag_if(update.from.has_value(), kHasFrom) |
-         flag_if(update.began_at.has_value(), kHasBeganAt) |
-         flag_if(update.runs.has_value(), kHasRuns);
-}
-
-bool rises(const auto& list) {
-  const auto viewing = [](const auto& item) { return item.viewing; };
-  return std::ranges::adjacent_find(list, std::greater_equal(), viewing) == list.end();
-}
-
-bool are_joined(const PlayedRuns& runs) {
-  const auto touch = [](PlayedRun one, PlayedRun next) { return one.end >= next.first; };
-  return runs.size() <= kMostPlayedRuns && std::ranges::adjacent_find(runs, touch) == runs.end() &&
-         std::ranges::all_of(runs, [](PlayedRun run) { return run.first < run.end; });
-}
-
-// Each thing has one encoding, as replicas compare values by their bytes.
-bool is_in_order(const PositionRecord& record) {
-  return rises(record.rows) && rises(record.marks) && record.marks.size() <= kMostMarks &&
-         are_joined(record.progress.runs);
+         flag_if(row.paused, kPaused) | flag_if(row.pushed_out, kPushedOut) |
+         flag_if(row.clock != row.written, kHasClock);
 }
 
 void write(Writer& out, const Place& row) {
   const unsigned char flags = flags_of(row);
-  const auto later_bytes = static_cast<std::uint8_t>(row.later.size());
-  row_fields(out, row, flags, later_bytes);
-  if (later_bytes != 0)
-    out.value.insert(out.value.end(), row.later.begin(), row.later.begin() + later_bytes);
+  row_fields(out, row, flags);
+  for (const std::uint64_t number : {row.sequence, row.since, row.left, row.later.size()})
+    write_short(out, number);
+  out.value.insert(out.value.end(), row.later.begin(), row.later.end());
 }
 
-void write(Writer& out, const PlayedRuns& runs) {
-  out(static_cast<std::uint8_t>(runs.size()));
-  for (const PlayedRun& run : runs) out(run.first, run.end);
+void write(Writer& out, const LectureProgress& part) {
+  out(part.recording);
+  write_short(out, 2 * part.runs.size() + (part.watched ? 1 : 0));
+  if (part.watched) out(*part.watched);
+  PlayedRun last;
+  for (const PlayedRun& run : part.runs) {
+    write_short(out, run.first - last.end);
+    write_short(out, run.end - run.first);
+    write_short(out, run.generation ^ last.generation);
+    last = run;
+  }
 }
 
 [[gnu::flatten]] void write_in_order(Writer& out, const PositionRecord& record) {
   const unsigned char flags = flags_of(record);
-  out.value.reserve(40 + 68 * record.rows.size() + 44 * record.marks.size());
-  out(kRecord, flags, record.day, static_cast<std::uint16_t>(record.rows.size()),
-      static_cast<std::uint8_t>(record.marks.size()));
+  out.value.reserve(32 + 72 * record.rows.size());
+  out(kRecord, flags, record.day);
   optional_fields(out, record, flags);
+  write_short(out, record.rows.size());
   for (const Place& row : record.rows) write(out, row);
-  for (const PlaceMark& mark : record.marks) mark_fields(out, mark);
-  write(out, record.progress.runs);
+  write_short(out, record.progress.size());
+  for (const LectureProgress& part : record.progress) write(out, part);
 }
 
+// Each record has one encoding, as replicas compare values by their bytes.
 void write(Writer& out, const PositionRecord& record) {
-  is_in_order(record) ? write_in_order(out, record) : write_in_order(out, merged(record, record));
-}
-
-void write(Writer& out, const PlaceUpdate& update) {
-  const LectureCut& cut = update.cut;
-  out(kUpdate, flags_of(update), update.day, update.played_after, update.from.value_or(0),
-      update.began_at.value_or(0), cut.recording, cut.frames.first, cut.frames.end);
-  write(out, update.place);
-  if (update.runs) write(out, joined(*update.runs));
+  record.is_in_order() ? write_in_order(out, record) : write_in_order(out, merged(record, {}));
 }
 
 void write(Writer& out, const Fact& fact) {
@@ -170,100 +133,48 @@ void write(Writer& out, const Fact& fact) {
   for (const auto& [name, value] : fact.entries) out(name, value);
 }
 
-// Gives the row's later fields, and does not put them in it.
-std::string_view read_known(Reader& in, Place& row) {
+void read(Reader& in, Place& row) {
   unsigned char flags = 0;
-  std::uint8_t later_bytes = 0;
-  row_fields(in, row, flags, later_bytes);
+  row_fields(in, row, flags);
+  if ((flags & kHasClock) == 0) row.clock = row.written;
   row.restored = (flags & kRestored) != 0;
   row.migrated = (flags & kMigrated) != 0;
-  in.require(flags == flags_of(row) && row.age <= row.time && later_bytes <= in.rest.size());
-  if (!in.valid) return {};
-  const std::string_view later(in.rest.data(), later_bytes);
-  in.rest.remove_prefix(later_bytes);
-  return later;
+  row.paused = (flags & kPaused) != 0;
+  row.pushed_out = (flags & kPushedOut) != 0;
+  in.require(flags == flags_of(row));
+  for (std::uint64_t* number : {&row.sequence, &row.since, &row.left}) *number = read_short(in);
+  if (const std::string_view later = in.bytes(read_short(in)); !later.empty()) row.later = later;
 }
 
-void read(Reader& in, Place& row) {
-  if (const std::string_view later = read_known(in, row); !later.empty()) row.later = later;
-}
-
-void read(Reader& in, PlayedRuns& runs) {
-  std::uint8_t count = 0;
-  in(count);
-  runs.resize(count);
-  for (PlayedRun& run : runs) in(run.first, run.end);
-}
-
-struct Counts {
-  std::uint16_t rows = 0;
-  std::uint8_t marks = 0;
-};
-
-// All that comes before the rows.
-Counts read_head(Reader& in, PositionRecord& record) {
-  unsigned char flags = 0;
-  Counts counts;
-  in(flags, record.day, counts.rows, counts.marks);
-  optional_fields(in, record, flags);
-  record.progress.watched = (flags & kIsWatched) != 0;
-  in.require(flags == flags_of(record) && counts.marks <= kMostMarks);
-  return counts;
-}
-
-// It leaves the order of the lists to check_record, which every Value has passed.
-[[gnu::flatten]] void read(Reader& in, PositionRecord& record) {
-  const Counts counts = read_head(in, record);
-  record.rows.reserve(std::min<std::size_t>(counts.rows, kMostRows));
-  while (in.valid && record.rows.size() < counts.rows) read(in, record.rows.emplace_back());
-  record.marks.reserve(counts.marks);
-  while (record.marks.size() < counts.marks) mark_fields(in, record.marks.emplace_back());
-  read(in, record.progress.runs);
-}
-
-// Checks a record, and gives its earliest_time. Flattened, it loads only the fields that it tests.
-[[gnu::flatten]] WallTime check_record(Reader& outer) {
-  Reader in = outer;  // A copy stays in registers.
-  PositionRecord head;
-  const Counts counts = read_head(in, head);
-  WallTime earliest = std::numeric_limits<WallTime>::max();
-  std::uint64_t viewing = 0;
-  const auto note = [&](const auto& item, std::size_t index) {
-    in.require(index == 0 || item.viewing > viewing);
-    viewing = item.viewing;
-    if (item.time != 0 && item.time < earliest) earliest = item.time;
+void read(Reader& in, LectureProgress& part) {
+  in(part.recording);
+  const std::uint64_t count = read_short(in);
+  if (count % 2 == 1) in(part.watched.emplace());
+  part.runs.reserve(std::min<std::uint64_t>(count / 2, in.rest.size()));
+  const auto frame_after = [&](Frame frame) {
+    const std::uint64_t more = read_short(in);
+    in.require(more <= kNoPosition - frame);
+    return static_cast<Frame>(frame + more);
   };
-  for (std::size_t index = 0; in.valid && index < counts.rows; ++index) {
-    Place row;
-    read_known(in, row);
-    note(row, index);
+  for (PlayedRun run; in.valid && part.runs.size() < count / 2; part.runs.push_back(run)) {
+    run.first = frame_after(run.end);
+    run.end = frame_after(run.first);
+    run.generation ^= read_short(in);
   }
-  for (std::size_t index = 0; in.valid && index < counts.marks; ++index) {
-    PlaceMark mark;
-    mark_fields(in, mark);
-    note(mark, index);
-  }
-  read(in, head.progress.runs);
-  in.require(are_joined(head.progress.runs));
-  outer = in;
-  return earliest;
 }
 
-void read(Reader& in, PlaceUpdate& update) {
-  LectureCut& cut = update.cut;
+// It leaves the order of the lists to take_encoded, which every Value has passed.
+[[gnu::flatten]] void read(Reader& in, PositionRecord& record) {
   unsigned char flags = 0;
-  Frame from = 0;
-  Frame began_at = 0;
-  in(flags, update.day, update.played_after, from, began_at, cut.recording, cut.frames.first,
-     cut.frames.end);
-  update.claim = (flags & kClaim) != 0;
-  update.paused = (flags & kPaused) != 0;
-  if ((flags & kHasFrom) != 0) update.from = from;
-  if ((flags & kHasBeganAt) != 0) update.began_at = began_at;
-  read(in, update.place);
-  if ((flags & kHasRuns) != 0) read(in, update.runs.emplace());
-  in.require(flags == flags_of(update) && from == update.from.value_or(0) &&
-             began_at == update.began_at.value_or(0) && (!update.runs || are_joined(*update.runs)));
+  in(flags, record.day);
+  if ((flags & kHasOldPlaces) != 0) record.old_places.emplace();
+  optional_fields(in, record, flags);
+  in.require(flags == flags_of(record));
+  const std::uint64_t rows = read_short(in);
+  record.rows.reserve(std::min<std::uint64_t>(rows, in.rest.size() / sizeof(WallTime)));
+  while (in.valid && record.rows.size() < rows) read(in, record.rows.emplace_back());
+  const std::uint64_t recordings = read_short(in);
+  while (in.valid && record.progress.size() < recordings) read(in, record.progress.emplace_back());
 }
 
 void read(Reader& in, Fact& fact) {
@@ -288,30 +199,22 @@ std::optional<Thing> decode(const Value& value, unsigned char kind) {
   return thing;
 }
 
-// A record that is dated today may hold rows and marks that have expired by their own times.
+// A record that is dated today may hold rows that have expired by their own days.
 Value blanked_like(const Value& answer, const Value& sent) {
   std::optional<PositionRecord> record = decode_value(sent);
   if (!record) return sent;
   const PositionRecord held = decode_value(answer).value_or(PositionRecord());
   if (held.empty()) record->origin = held.origin;  // An erasure leaves not even that.
   for (Place& row : record->rows) {
-    const Place* kept = held.row_of(row.viewing);
-    if (kept != nullptr && kept->frame == kNoPosition) row.frame = kNoPosition;
+    const auto has_expired = [&](const Place& kept) {
+      return kept.viewing == row.viewing && kept.frame == kNoPosition;
+    };
+    if (std::ranges::any_of(held.rows, has_expired)) row.frame = kNoPosition;
   }
-  PlaceMarks& marks = record->marks;
-  const auto has_expired = [&](const PlaceMark& mark) {
-    return held.day != 0 && held.mark_of(mark.viewing) == nullptr;
-  };
-  marks.erase(std::remove_if(marks.begin(), marks.end(), has_expired), marks.end());
   return encode_record(*record);
 }
 
-// Records and updates have their day at one offset, so neither is decoded for it.
 constexpr std::size_t kDayAt = 2;
-
-bool has_day(const Value& value) {
-  return value.size() >= kDayAt + sizeof(Day) && (value[0] == kRecord || value[0] == kUpdate);
-}
 
 }  // namespace
 
@@ -333,26 +236,16 @@ std::optional<PositionRecord> decode_value(const Value& value) {
   return decode<PositionRecord>(value, kRecord);
 }
 
-std::optional<PlaceUpdate> decode_update(const Value& value) {
-  return decode<PlaceUpdate>(value, kUpdate);
-}
-
 std::optional<Fact> decode_fact(const Value& value) { return decode<Fact>(value, kFact); }
-
-WallTime earliest_time(const Value& record) {
-  Reader in{bytes_of(record).substr(1)};
-  return check_record(in);
-}
 
 std::string_view take_encoded(std::string_view& bytes) {
   Reader in{bytes};
   unsigned char kind = 0;
   in(kind);
   if (kind == kRecord) {
-    check_record(in);
-  } else if (kind == kUpdate) {
-    PlaceUpdate update;
-    read(in, update);
+    PositionRecord record;
+    read(in, record);
+    in.require(record.is_in_order());
   } else if (kind == kFact) {
     Fact fact;
     read(in, fact);
@@ -407,20 +300,22 @@ Value merged(const Value& one, const Value& other) {
 }
 
 Day day_of(const Value& value) {
-  return has_day(value) && value[0] == kRecord ? boost::endian::load_big_u16(&value[kDayAt]) : 0;
+  const bool has_day = value.size() >= kDayAt + sizeof(Day) && value[0] == kRecord;
+  return has_day ? boost::endian::load_big_u16(&value[kDayAt]) : 0;
 }
 
 Value dated(const Value& value, Day day) {
-  Value with_day = value;
-  if (has_day(value) && boost::endian::load_big_u16(&value[kDayAt]) == 0)
-    boost::endian::store_big_u16(&with_day[kDayAt], day);
-  return with_day;
+  std::optional<PositionRecord> record = day_of(value) == 0 ? decode_value(value) : std::nullopt;
+  if (!record) return value;
+  record->day = day;
+  for (Place& row : record->rows) {
+    if (row.day == 0) row.day = day;
+  }
+  return encode_record(*record);
 }
 
-bool is_proposal(const Value& value) { return !value.empty() && value.front() == kUpdate; }
-
 bool honours(const Value& answer, const Value& sent) {
-  if (sent == kAbsent || is_proposal(sent)) return true;
+  if (sent == kAbsent) return true;
   const std::optional<Fact> fact = decode_fact(sent);
   const bool may_expire = fact ? fact->keep_until != Fact::kForever : day_of(sent) != 0;
   return may_expire || includes(answer, blanked_like(answer, sent));

@@ -22,7 +22,8 @@ constexpr std::size_t kMaxBacklogBytes = 8 << 20;
 }  // namespace
 
 std::string name_of_version(std::uint32_t version) {
-  constexpr std::array kReleases{"Convoy 0.4.0 or earlier", "Convoy 0.5.0 or 0.6.0"};
+  constexpr std::array kReleases{"Convoy 0.4.0 or earlier", "Convoy 0.5.0 or 0.6.0",
+                                 "Convoy 0.7.0"};
   return version < kReleases.size() ? kReleases.at(version)
                                     : fmt::format("a later release (store protocol {})", version);
 }

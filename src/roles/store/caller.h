@@ -11,7 +11,7 @@
 namespace convoy::store {
 
 // In every request and reply. Nodes and commands of different versions refuse each other.
-inline constexpr std::uint32_t kStoreVersion = 2;
+inline constexpr std::uint32_t kStoreVersion = 3;
 std::string name_of_version(std::uint32_t version);
 
 namespace pb {

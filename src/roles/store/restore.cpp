@@ -75,8 +75,8 @@ struct Restorer {
   bool is_proven_erased(const PositionKey& key, const Place& row) const {
     const auto found = backup.records_of_erased.find(key);
     if (!own || found == backup.records_of_erased.end()) return false;
-    const Place* copy = found->second.row_of(row.viewing);
-    return copy != nullptr && copy->sequence >= row.sequence &&
+    const std::optional<Place> copy = found->second.row_of(row.viewing);
+    return copy && copy->sequence >= row.sequence &&
            erased_after_backup(key.student) > found->second.erased;
   }
 
@@ -102,19 +102,14 @@ struct Restorer {
       return covered;
     });
     for (const Place& row : stored.rows) {
-      if (left.row_of(row.viewing) == nullptr)
+      if (!left.row_of(row.viewing))
         mending.generation = std::max(mending.generation, row.generation + 1);
-    }
-    for (const PlaceMark& mark : stored.marks) {
-      if (left.mark_of(mark.viewing) == nullptr)
-        mending.generation = std::max(mending.generation, mark.generation + 1);
     }
     if (left != stored) {
       mending.generation =
           std::max(mending.generation, std::max(stored.generation, stored.origin.generation) + 1);
     }
-    for (const Place& place : stored.shown())
-      mending.deleted += left.row_of(place.viewing) == nullptr ? 1 : 0;
+    for (const Place& place : stored.shown()) mending.deleted += left.row_of(place.viewing) ? 0 : 1;
     if (left.rows.empty()) return;
     if (ledger.erased_at(key.student, naming, made_here(kLatestEpoch)) > here)
       erased_in_future.insert(without_prefix(key.student));
@@ -187,10 +182,7 @@ struct Restorer {
       const WallTime generation =
           std::max(mending.generation, least_generation(hash, made_in_this_store));
       for (auto& [key, record] : mending.spared) {
-        record.generation = std::max(record.generation, generation);
-        for (Place& row : record.rows) row.generation = std::max(row.generation, generation);
-        for (PlaceMark& mark : record.marks)
-          mark.generation = std::max(mark.generation, generation);
+        record.outlive(generation);
         append_entry(spared, encode_key(key), encode_value(record));
       }
       deleted += mending.deleted;

@@ -6,10 +6,6 @@
 namespace convoy::store {
 namespace {
 
-bool lists(const Places& places, const Place& place) {
-  return std::ranges::count(places, place.viewing, &Place::viewing) > 0;
-}
-
 // Of two lists from before the upgrade, a merge keeps only that with the higher name. That is
 // right if the store's has replaced the backup's. Clocks that were behind began no generation after
 // a loss, and then the store's first place is not the later one.
@@ -17,11 +13,11 @@ bool names_compare(const PositionRecord& held, const PositionRecord& backed_up,
                    BackupSource source) {
   if (held.origin == ListName()) return source != BackupSource::kAnotherStore;
   if (source != BackupSource::kThisStore) return false;
-  const Place* own = held.first();
-  const Place* other = backed_up.first();
+  const std::optional<Place> own = held.first();
+  const std::optional<Place> other = backed_up.first();
   return held.origin == backed_up.origin ||
          (held.origin > backed_up.origin && held.origin.generation == backed_up.origin.generation &&
-          own != nullptr && other != nullptr && own->time >= other->time);
+          own && other && own->time >= other->time);
 }
 
 // So that it deletes nothing of `held`, and loses nothing to the erasure that `held` has.
@@ -30,24 +26,27 @@ void make_harmless(PositionRecord& backed_up, const PositionRecord& held, Backup
   const bool own = source == BackupSource::kThisStore;
   const bool keeps_name = names_compare(held, backed_up, source);
   if (!keeps_name) backed_up.origin = {};
+  backed_up.rows = backed_up.places();
+  backed_up.floor = 0;
   // What is this store's own must outlive the earlier erasures on an old disk, too.
-  const auto lift = [&](WallTime& generation) {
+  backed_up.for_each_generation([&](WallTime& generation) {
     generation = std::max(held.generation, own ? std::min(generation, now) : 0);
-  };
-  for (PlaceMark& mark : backed_up.marks) lift(mark.generation);
+  });
   for (Place& row : backed_up.rows) {
-    lift(row.generation);
     row.restored = row.restored || !own;
     row.migrated = row.migrated && keeps_name;
+    if (own) continue;
+    // This store's cap never saw it, and what that store saw hides no later save in this one.
+    row.written = std::max(row.written, held.floor);
+    const std::optional<Place> live = held.row_of(row.viewing);
+    if (live && !live->restored && row.sequence < live->sequence) row.left = 0;
   }
-  const auto hides_live_row = [&](const PlaceMark& mark) {
-    const Place* row = held.row_of(mark.viewing);
-    const Place* copy = backed_up.row_of(mark.viewing);
-    return !own && row != nullptr && !row->restored &&
-           (copy == nullptr || copy->sequence < row->sequence);
-  };
-  PlaceMarks& marks = backed_up.marks;
-  marks.erase(std::remove_if(marks.begin(), marks.end(), hides_live_row), marks.end());
+  // Only one of the two is kept, and neither list may have replaced the other.
+  if (!keeps_name && held.old_places && backed_up.old_places) {
+    const Frame furthest = std::max(held.old_places->furthest, backed_up.old_places->furthest);
+    backed_up.old_places = held.old_places;
+    backed_up.old_places->furthest = furthest;
+  }
   backed_up.generation = held.generation;
   backed_up.erased = held.erased;
 }
@@ -56,20 +55,22 @@ void make_harmless(PositionRecord& backed_up, const PositionRecord& held, Backup
 // the two that led.
 void choose_first(PositionRecord& both, const PositionRecord& held,
                   const std::optional<Place>& backups_first) {
-  const auto standing = [&](const Place* leader) {
-    const Place* row = leader == nullptr ? nullptr : both.row_of(leader->viewing);
-    const bool visible = row != nullptr && both.is_visible(*row);
-    return std::tuple(visible, visible && !leader->restored, visible ? leader->time : 0);
+  const auto standing = [&](const std::optional<Place>& leader) {
+    const std::optional<Place> row = leader ? both.row_of(leader->viewing) : std::nullopt;
+    if (!leader || !row || !row->is_visible()) return std::tuple(false, false, WallTime{0});
+    return std::tuple(true, !leader->restored, leader->time);
   };
-  const Place* leader = held.first();
+  std::optional<Place> leader = held.first();
   if (backups_first) {
-    const Place* copy = held.row_of(backups_first->viewing);
-    const bool is_news = copy == nullptr || copy->sequence < backups_first->sequence;
-    if (is_news && standing(&*backups_first) > standing(leader)) leader = &*backups_first;
+    const std::optional<Place> copy = held.row_of(backups_first->viewing);
+    const bool is_news = !copy || copy->sequence < backups_first->sequence;
+    if (is_news && standing(backups_first) > standing(leader)) leader = backups_first;
   }
-  if (!std::get<0>(standing(leader)) || both.first()->viewing == leader->viewing) return;
+  if (!leader || !std::get<0>(standing(leader))) return;
+  if (both.shown().front().viewing == leader->viewing) return;
   const std::uint64_t top = std::ranges::max_element(both.rows, {}, &Place::rank)->rank;
-  std::ranges::find(both.rows, leader->viewing, &Place::viewing)->rank = top + 1;
+  std::ranges::find(both.rows, leader->viewing, &Place::viewing)->rank =
+      std::max(top + 1, leader->time);
 }
 
 // Only a first place that the store lacks shows that it has lost any. Otherwise the backup's may be
@@ -77,24 +78,27 @@ void choose_first(PositionRecord& both, const PositionRecord& held,
 // is its own that the student may have gone on from, unless the backup has them too.
 void make_room(PositionRecord& both, const PositionRecord& held, const Places& backups) {
   const Places stored = held.shown();
-  if (stored.empty() || both.first() == nullptr) return;
-  const bool lost_some = !lists(stored, *both.first());
+  const WallTime written = both.latest() + 1;
+  const Places at_first = both.shown();
+  const bool lost_some = !at_first.empty() && !lists(stored, at_first.front());
   const auto stays = [&](const Place& place) {
-    return lists(stored, place) && (lost_some ? lists(backups, place) : !place.restored);
+    return !place.is_glance() && lists(stored, place) &&
+           (lost_some ? lists(backups, place) : !place.restored);
   };
-  for (std::size_t rounds = both.rows.size(); rounds > 0; --rounds) {
-    const Places offered = both.shown();
+  const auto may_lose = [&](const Place& place) {
+    return !place.is_glance() && !place.pushed_out && !stays(place);
+  };
+  for (Places offered = at_first; !offered.empty(); offered = both.shown()) {
     const bool pushes_out = std::ranges::any_of(both.rows, [&](const Place& row) {
-      return stays(row) && both.is_visible(row) && !lists(offered, row);
+      return stays(row) && row.is_visible() && !lists(offered, row);
     });
-    const auto loser = std::find_if_not(offered.rbegin(), std::prev(offered.rend()), stays);
-    if (!pushes_out || loser == std::prev(offered.rend())) return;
-    if (held.row_of(loser->viewing) == nullptr) {
-      both.rows.erase(std::ranges::find(both.rows, loser->viewing, &Place::viewing));
-      continue;
-    }
-    both = merged(both, {.marks = {both.mark_for(*loser, both.latest() + 1)}});
+    const auto loser = std::find_if(offered.rbegin(), std::prev(offered.rend()), may_lose);
+    if (!pushes_out || loser == std::prev(offered.rend())) break;
+    Place& row = *std::ranges::find(both.rows, loser->viewing, &Place::viewing);
+    row.pushed_out = true;
+    row.written = written;
   }
+  both.note_pushed_out(written + 1);
 }
 
 }  // namespace
@@ -108,20 +112,45 @@ RestoredRows restored_rows(const PositionRecord& held, PositionRecord backed_up,
     backups_first->restored = backups_first->restored || source != BackupSource::kThisStore;
   }
   make_harmless(backed_up, held, source, now);
-  const PositionRecord all = merged(held, backed_up);
-  RestoredRows result{all};
-  choose_first(result.record, held, backups_first);
-  make_room(result.record, held, backups);
+  PositionRecord both = merged(held, backed_up);
+  both.rows = both.places();
+  choose_first(both, held, backups_first);
+  make_room(both, held, backups);
 
+  RestoredRows result{merged(held, both)};
   const Places stored = held.shown();
-  const Places offered = result.record.shown();
-  PlaceRows rows = all.rows;
+  const Places offered = both.shown();
+  // The cap may have taken one of the backup's.
+  PlaceRows rows = both.rows;
+  std::ranges::copy_if(backups, std::back_inserter(rows), [&](const Place& place) {
+    return place.written < held.floor && !both.row_of(place.viewing);
+  });
   std::ranges::sort(rows, std::greater(), &Place::time);
   for (const Place& row : rows) {
-    if (all.is_visible(row) && (lists(stored, row) || lists(backups, row)) && !lists(offered, row))
+    if (row.is_visible() && (lists(stored, row) || lists(backups, row)) && !lists(offered, row))
       result.unfit.push_back(row.frame);
   }
   return result;
+}
+
+void remove_rows(PositionRecord& record, const std::function<bool(const Place&)>& covered) {
+  PlaceRows kept;
+  std::optional<WallTime> latest_gone;
+  for (const Place& row : record.places()) {
+    if (covered(row))
+      latest_gone = std::max(latest_gone, {row.generation});
+    else
+      kept.push_back(row);
+  }
+  if (!latest_gone && !kept.empty()) return;
+  // Play has its row's generation.
+  const WallTime spared = kept.empty() ? record.latest() + 1 : latest_gone.value_or(0) + 1;
+  const PositionRecord play =
+      merged({.progress = record.progress, .old_places = record.old_places}, erasure_at(spared));
+  record.rows = std::move(kept);
+  record.progress = play.progress;
+  record.old_places = play.old_places;
+  record.floor = 0;
 }
 
 }  // namespace convoy::store

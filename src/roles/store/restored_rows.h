@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "protocol/positions/record.h"
@@ -21,20 +21,7 @@ struct RestoredRows {
 RestoredRows restored_rows(const PositionRecord& held, PositionRecord backed_up,
                            BackupSource source, WallTime now);
 
-// Takes out the rows that are `covered`, and whatever else may tell of their viewings.
-template <typename Covered>
-void remove_rows(PositionRecord& record, const Covered& covered) {
-  const auto kept_end = std::remove_if(record.rows.begin(), record.rows.end(), covered);
-  const bool any = kept_end != record.rows.end() || record.rows.empty();
-  record.rows.erase(kept_end, record.rows.end());
-  if (!any) return;
-  const auto is_spent = [&](const PlaceMark& mark) {
-    return record.row_of(mark.viewing) == nullptr;
-  };
-  record.marks.erase(std::remove_if(record.marks.begin(), record.marks.end(), is_spent),
-                     record.marks.end());
-  record.progress = {};
-  record.migrated_frame = 0;
-}
+// Takes out the rows that are `covered`, and the play that their viewings may have made.
+void remove_rows(PositionRecord& record, const std::function<bool(const Place&)>& covered);
 
 }  // namespace convoy::store

@@ -33,19 +33,23 @@ Json describe(LectureId lecture, const PositionRecord& record) {
   all["day"] = date_of(record.day);
   for (std::size_t i = 1; i < offered.size(); ++i)
     all["others"].push_back(place_of(offered[i].frame, offered[i].time));
-  for (const Place& row : record.rows) {
-    if (row.frame != kNoPosition && std::ranges::count(offered, row.viewing, &Place::viewing) == 0)
+  for (const Place& row : record.places()) {
+    if (row.frame != kNoPosition && !lists(offered, row))
       all["not_offered"].push_back(place_of(row.frame, row.time));
   }
-  for (const PlaceMark& mark : record.marks) {
-    const Place* row = record.row_of(mark.viewing);
-    if (mark.frame != kNoPosition && (row == nullptr || row->frame != mark.frame))
-      all["not_offered"].push_back(place_of(mark.frame, mark.time));
+  // The recording that was played last comes first.
+  auto progress = record.progress;
+  std::ranges::sort(progress, std::greater(), [](const LectureProgress& part) {
+    return part.runs.empty() ? 0
+                             : std::ranges::max(part.runs, {}, &PlayedRun::generation).generation;
+  });
+  for (const LectureProgress& part : progress) {
+    Json& play = &part == &progress.front() ? all : all["other_recordings"].emplace_back();
+    for (const PlayedRun& run : record.played(part.recording))
+      play["played"].push_back(Json::array({run.first, run.end}));
+    if (part.watched) play["watched"] = true;
   }
-  for (const PlayedRun& run : record.progress.runs)
-    all["played"].push_back(Json::array({run.first, run.end}));
-  if (record.progress.watched) all["watched"] = true;
-  if (record.migrated_frame != 0) all["frame_at_upgrade"] = record.migrated_frame;
+  if (record.old_places) all["frame_at_upgrade"] = record.old_places->first;
   return all;
 }
 

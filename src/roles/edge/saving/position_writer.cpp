@@ -8,6 +8,9 @@
 namespace convoy {
 namespace {
 
+// For one save. More than one is rare, and takes a write that crosses it each time.
+constexpr int kMostWrites = 3;
+
 bool holds_screen(const DatedSave& dated) { return dated.save.awaited && !dated.save.paused_ago; }
 
 }  // namespace
@@ -57,36 +60,58 @@ void PositionWriter::begin_next(Time now) {
   if (!waiting_) return;
   in_hand_ = *std::exchange(waiting_, std::nullopt);
   if (now < haste_until_ && holds_screen(in_hand_)) in_haste_ = true;
-  write(now);
+  writes_ = 0;
+  submit(now, saves_.routine_write(now, in_hand_, in_haste_));
 }
 
-void PositionWriter::write(Time now) {
+void PositionWriter::submit(Time now, std::optional<PositionRecord> written) {
   written_as_ = urgency();
-  const auto finished = std::bind_front(&PositionWriter::finish, shared_from_this(), ++writes_);
-  const auto submit = [this, finished, number = writes_](Time then) {
-    if (number != writes_) return;
-    store_.submit(then, {saves_.key(), saves_.update_for(then, in_hand_), urgency()}, finished);
-  };
-  with_clock(now, store_, saves_.key(), written_as_, submit, finished);
+  PositionStore::Request request{.key = saves_.key(), .urgency = written_as_};
+  if (written) {
+    request.written = *std::move(written);
+    ++writes_;
+  } else {
+    request.urgency = std::max(written_as_, PositionStore::Urgency::kSoon);
+  }
+  store_.submit(now, std::move(request),
+                std::bind_front(&PositionWriter::on_result, shared_from_this(), ++operations_));
 }
 
-void PositionWriter::finish(std::uint64_t write_number, Time now,
-                            const PositionStore::Result& result) {
-  if (write_number != writes_) return;
-  // A victim does not wait for that, and after a slow write a second could outlast the player's
-  // patience with this edge. The next save brings it.
-  const WallTime slow_from = in_hand_.came + (promise::kLongestSave - promise::kCoveredDelay) / 1us;
-  const bool has_time = !in_haste_ && store_.clock(now, saves_.key()) < slow_from;
-  if (has_time && saves_.renews_rank(now, result)) return write(now);
+// The answer to a write is a quorum's read too, and shows any write that has crossed it.
+void PositionWriter::on_result(std::uint64_t operation, Time now,
+                               const PositionStore::Result& result) {
+  if (operation != operations_) return;
+  if (!result.quorum) return fail(now, result.failure);
+  if (store_.clock(now, saves_.key()) == 0) return fail(now, PositionStore::Failure::kUnsent);
   static const PositionRecord nothing;
-  const wire::EdgeMessage answer =
-      result.quorum ? saves_.answer(now, in_hand_, result.record ? *result.record : nothing)
-                    : wire::Unsaved{in_hand_.save.sequence};
-  failure_ = result.failure;
+  const PositionRecord& record = result.record ? *result.record : nothing;
+  std::optional<PositionRecord> next = saves_.decide(now, in_hand_, result);
+  if (!next || !in_hand_.update) return finish(now, saves_.answer(now, in_hand_, record));
+  if (writes_ == 0 || !holds(record, *in_hand_.update)) {
+    if (writes_ == kMostWrites) return fail(now, PositionStore::Failure::kUnsent);
+    return submit(now, std::move(next));
+  }
+  // A victim waits only for what changes the offers, and after a slow write a second could outlast
+  // the player's patience with this edge. The next save brings the rest.
+  const bool has_time =
+      !in_haste_ && now < in_hand_.received + promise::kLongestSave - promise::kCoveredDelay;
+  if (writes_ < kMostWrites &&
+      (changes_offers(*next, record) || (has_time && improves(*next, record, *in_hand_.update))))
+    return submit(now, std::move(next));
+  finish(now, saves_.answer(now, in_hand_, record));
+}
+
+void PositionWriter::fail(Time now, PositionStore::Failure failure) {
+  failure_ = failure;
+  saves_.on_failure();
   // A stalled screen has no time to sit out the outage twice. An edge that was itself cut off gives
   // tickets for up to a save's time, so the save may have to be repeated.
-  const bool outage = !result.quorum && failure_ == PositionStore::Failure::kNoQuorum;
-  if (outage && waiting_ && holds_screen(*waiting_)) haste_until_ = now + promise::kLongestSave;
+  if (failure == PositionStore::Failure::kNoQuorum && waiting_ && holds_screen(*waiting_))
+    haste_until_ = now + promise::kLongestSave;
+  finish(now, wire::Unsaved{in_hand_.save.sequence});
+}
+
+void PositionWriter::finish(Time now, const wire::EdgeMessage& answer) {
   in_haste_ = false;
   // A ticket lapses when the first place moves.
   hurried_ = (hurried_ && waiting_) || std::holds_alternative<wire::Ticket>(answer);

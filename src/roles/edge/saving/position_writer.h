@@ -6,8 +6,9 @@
 
 namespace convoy {
 
-// Writes the saves that one viewing sends on one connection, each in one write. Shared ownership
-// lets the last one finish after the connection has closed.
+// Writes the saves that one viewing sends on one connection, or the one of an HTTP request. A
+// routine save is one write, and any other reads first. Shared ownership lets the last one finish
+// after the connection has closed.
 class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
  public:
   // `saved`, `unsaved` or `ticket`.
@@ -25,6 +26,8 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
 
   // `saved` is the stored place from which a play with no frame continues.
   void on_admitted(const wire::Play& play, std::optional<Frame> saved, const LectureInfo& lecture);
+  // In place of an admission.
+  void set_lecture(const LectureInfo& lecture) { saves_.set_lecture(lecture); }
   void follow_lecture(const LectureInfo& lecture) { saves_.follow_lecture(lecture); }
   // One save is in hand at a time, and only the newest waits behind it. A victim's does not wait
   // behind another kind, which then gets no answer.
@@ -39,15 +42,18 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
  private:
   PositionStore::Urgency urgency() const;
   void begin_next(Time now);
-  void write(Time now);
-  void finish(std::uint64_t write_number, Time now, const PositionStore::Result& result);
+  void submit(Time now, std::optional<PositionRecord> written);
+  void on_result(std::uint64_t operation, Time now, const PositionStore::Result& result);
+  void fail(Time now, PositionStore::Failure failure);
+  void finish(Time now, const wire::EdgeMessage& answer);
 
   PositionStore& store_;
   Saves saves_;
   Answer answer_;
   DatedSave in_hand_;
   std::optional<DatedSave> waiting_;
-  std::uint64_t writes_ = 0;
+  int writes_ = 0;  // For the save in hand.
+  std::uint64_t operations_ = 0;
   PositionStore::Urgency written_as_{};  // The latest of them.
   Time answer_by_ = Time::min();
   // A save that holds a screen counts as a victim's until then.

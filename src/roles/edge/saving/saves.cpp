@@ -9,18 +9,20 @@ WallTime before(WallTime time, Duration by) { return time - std::min<WallTime>(t
 
 std::uint64_t for_wire(WallTime time) { return std::min(time, wire::kLargestInteger); }
 
-// It is `clock` at `now`.
-void date(DatedSave& dated, Time now, WallTime clock) {
-  dated.came = before(clock, now - std::min(dated.received, now));
-  if (dated.stamp != 0) {
-    dated.written_after = dated.stamp + dated.save.stamp_ago.value_or(0s) / 1us;
-    dated.recent = dated.written_after > before(dated.came, promise::kRecovery);
-  }
-  if (dated.earliest_sent) {
-    dated.written_after =
-        std::max(dated.written_after, before(dated.came, dated.received - *dated.earliest_sent));
-  }
-  dated.written_after = std::min(dated.written_after, dated.came);
+// A save that took longer than this to come is dated by its stamp.
+constexpr Duration kHeldUp = 1s;
+
+PlayedRuns runs_in(const wire::Save& save) {
+  PlayedRuns runs;
+  for (std::size_t index = 0; index + 1 < save.runs.size(); index += 2)
+    runs.push_back({save.runs[index], save.runs[index + 1]});
+  return runs;
+}
+
+// A player reports each run until it is stored, and a press until any save is.
+bool was_stored_before(const wire::Save& save) {
+  if (!save.claim && !save.pressed_ago && !save.from) return true;
+  return !save.runs.empty() && save.played > frames_within(runs_in(save), {0, kNoPosition});
 }
 
 }  // namespace
@@ -41,6 +43,13 @@ std::optional<wire::KeptPlace> progress_place(const PositionRecord& record) {
   if (places.empty()) return std::nullopt;
   const auto found = std::ranges::find(places, false, &wire::KeptPlace::glance);
   return found == places.end() ? places.front() : *found;
+}
+
+LectureCut cut_of(const LectureInfo& lecture) {
+  const LectureCut cut{lecture.untrimmed_recording, {lecture.first, lecture.frames}};
+  const RecordingCut& first = lecture.first_cut;
+  if (first == RecordingCut()) return cut;
+  return {cut.recording, cut.frames, first.recording, {first.first, first.end}};
 }
 
 void Saves::set_lecture(const LectureInfo& lecture) {
@@ -69,80 +78,117 @@ DatedSave Saves::receive(Time now, const wire::Save& save, bool with_play) {
   return dated;
 }
 
-PlaceUpdate Saves::update_for(Time now, DatedSave& dated) const {
-  const WallTime clock = store_.clock(now, key_);
-  if (dated.came == 0) date(dated, now, clock);
-  const wire::Save& save = dated.save;
-  const Duration paused_ago = save.paused_ago.value_or(0s);
-  const WallTime pressed = save.pressed_ago ? before(dated.written_after, *save.pressed_ago) : 0;
-  const Frame played = std::min<Frame>(save.played.value_or(kGlanceFrames), kGlanceFrames);
-  PlaceUpdate update{.place = {.viewing = viewing_,
-                               .sequence = save.sequence,
-                               .frame = save.position,
-                               .time = before(dated.came, paused_ago),
-                               .client = save.client != 0 ? save.client : client_,
-                               .generation = std::max(save.epoch, pressed),
-                               .played = static_cast<std::uint16_t>(played)},
-                     .played_after = std::max(rank_, save.rank),
-                     .claim = save.claim,
-                     .paused = save.paused_ago.has_value(),
-                     .from = save.from,
-                     .began_at = began_at_,
-                     .cut = cut_};
-  if (save.claim || (save.pressed_ago && save.paused_ago)) {
-    // The first place may have been dated by a clock that is behind this one.
-    const Duration doubt = (clock - std::min(clock, store_.least_clock(now, key_))) * 1us;
-    // A ticket's stamp is later than the first place of its time, whatever the clocks say.
-    const WallTime ticket = save.claim ? save.stamp.value_or(stamp_) : 0;
-    update.played_after =
-        std::max({update.played_after, ticket, before(dated.written_after, doubt + paused_ago)});
+void Saves::date(Time now, DatedSave& dated) {
+  dated.came = before(store_.clock(now, key_), now - std::min(dated.received, now));
+  if (dated.stamp != 0) {
+    dated.written_after = dated.stamp + dated.save.stamp_ago.value_or(0s) / 1us;
+    dated.recent = dated.written_after > before(dated.came, promise::kRecovery);
   }
-  if (save.untrimmed_recording.value_or(played_recording_) != cut_.recording) {
-    update.runs.emplace();
-  } else if (save.played || !save.runs.empty()) {
-    PlayedRuns& runs = update.runs.emplace();
-    for (std::size_t index = 0; index + 1 < save.runs.size(); index += 2)
-      runs.push_back({save.runs[index], save.runs[index + 1]});
+  if (dated.earliest_sent) {
+    dated.written_after =
+        std::max(dated.written_after, before(dated.came, dated.received - *dated.earliest_sent));
   }
-  return update;
+  dated.written_after = std::min(dated.written_after, dated.came);
 }
 
-bool Saves::renews_rank(Time now, const PositionStore::Result& result) {
-  const Place* first = result.record ? result.record->first() : nullptr;
-  if (first == nullptr || first->viewing != viewing_ || result.intact_since == Time::min())
-    return false;
-  // The answer says since when the shard is known not to have gone back in time.
-  if (std::exchange(intact_since_, result.intact_since) == result.intact_since) return false;
-  const WallTime intact = std::min(
-      first->time, before(store_.clock(now, key_), now - std::min(result.intact_since, now)));
-  if (first->rank >= intact) return false;
-  rank_ = first->time;
-  return true;
+Duration Saves::held_up(const DatedSave& dated) {
+  if (dated.stamp == 0 || !dated.save.stamp_ago) return 0s;
+  if (stamped_.stamp != dated.stamp) stamped_ = {dated.stamp, dated.came, dated.received};
+  const WallTime came = stamped_.came + (dated.received - stamped_.received) / 1us;
+  const WallTime sent = std::min(came, dated.stamp + *dated.save.stamp_ago / 1us);
+  Duration held = static_cast<std::int64_t>(came - sent) * 1us;
+  if (dated.earliest_sent) held = std::min(held, dated.received - *dated.earliest_sent);
+  return held > kHeldUp ? held : 0s;
+}
+
+PlaceUpdate& Saves::update_for(Time now, DatedSave& dated) {
+  if (dated.update) return *dated.update;
+  date(now, dated);
+  const WallTime clock = store_.clock(now, key_);
+  // Other places may have been dated by a clock that is behind this one.
+  const Duration doubt = (clock - std::min(clock, store_.least_clock(now, key_))) * 1us;
+  const wire::Save& save = dated.save;
+  const Duration paused_ago = save.paused_ago.value_or(0s);
+  // A start is a press, for a player that does not date its own.
+  const WallTime pressed = save.pressed_ago         ? before(dated.written_after, *save.pressed_ago)
+                           : save.claim && is_new() ? before(clock, now - opened_)
+                                                    : 0;
+  const Frame played = std::min<Frame>(save.played.value_or(kGlanceFrames), kGlanceFrames);
+  PlaceUpdate update{
+      .place = {.viewing = viewing_,
+                .sequence = save.sequence,
+                .frame = save.position,
+                .time = before(dated.came, paused_ago),
+                .client = save.client != 0 ? save.client : client_,
+                .generation = std::max(save.epoch, pressed),
+                .played = static_cast<std::uint16_t>(played),
+                .paused = save.paused_ago.has_value(),
+                .clock = clock},
+      .claim = save.claim,
+      .from = save.from,
+      .began_at = began_at_,
+      .cut = cut_,
+      .held_up = held_up(dated),
+      .pressed_by = save.pressed_ago ? before(dated.came, *save.pressed_ago) + doubt / 1us : 0,
+      .stored_before = !is_new() && was_stored_before(save),
+      .was_first = std::max(rank_, save.rank)};
+  if (save.claim || (save.pressed_ago && save.paused_ago)) {
+    // A ticket's stamp is later than the first place of its time, whatever the clocks say.
+    const WallTime ticket = save.claim ? save.stamp.value_or(stamp_) : 0;
+    update.played_after = std::max(ticket, before(dated.written_after, doubt + paused_ago));
+  }
+  if (save.untrimmed_recording.value_or(played_recording_) != cut_.recording)
+    update.runs.emplace();
+  else if (save.played || !save.runs.empty())
+    update.runs = runs_in(save);
+  return dated.update.emplace(std::move(update));
+}
+
+std::optional<PositionRecord> Saves::routine_write(Time now, DatedSave& dated, bool in_haste) {
+  const wire::Save& save = dated.save;
+  // A date by the edge's own clock could pass an erasure or later saves.
+  if (save.claim || save.pressed_ago || save.from || is_new() || store_.clock(now, key_) == 0)
+    return std::nullopt;
+  const bool moves = known_ && known_->sequence < save.sequence && known_->frame != save.position;
+  if (!moves && (!in_haste || !save.played || save.paused_ago)) return std::nullopt;
+  const PlaceUpdate& update = update_for(now, dated);
+  if (update.held_up != 0s && !in_haste) return std::nullopt;
+  return own_change(moves ? known_ : std::nullopt, rank_ != 0, update);
+}
+
+std::optional<PositionRecord> Saves::decide(Time now, DatedSave& dated,
+                                            const PositionStore::Result& result) {
+  PlaceUpdate& update = update_for(now, dated);
+  if (result.intact_since != Time::min())
+    update.intact_since = before(store_.clock(now, key_), now - std::min(result.intact_since, now));
+  return result.record ? accepted(*result.record, update) : accepted({}, update);
 }
 
 wire::Ticket Saves::ticket(Time now, const wire::Save& save, const PositionRecord& record) {
-  const Place* first = record.first();
-  stamp_ = for_wire(std::max(store_.clock(now, key_), first == nullptr ? 1 : first->time + 1));
+  const std::optional<Place> first = record.first();
+  stamp_ = for_wire(std::max(store_.clock(now, key_), first ? first->time + 1 : 1));
   return {save.sequence, save.epoch, record.place(), places_for_players(record, viewing_), stamp_};
 }
 
 wire::EdgeMessage Saves::answer(Time now, const DatedSave& dated, const PositionRecord& record) {
   const wire::Save& save = dated.save;
-  const Place* own = record.row_of(viewing_);
-  const Place* first = record.first();
-  rank_ = own != nullptr && own == first ? own->rank : 0;
-  if (own == nullptr && record.mark_of(viewing_) == nullptr)
-    return answer_after_erasure(now, dated, record);
+  known_ = record.row_of(viewing_);
+  const std::optional<Place> first = record.first();
+  const bool is_first = first && first->viewing == viewing_;
+  rank_ = is_first ? std::max<WallTime>(first->time, 1) : 0;
+  if (!known_) return answer_after_erasure(now, dated, record);
   began_at_.reset();
   const std::uint64_t epoch = for_wire(record.generation);
-  if (own != nullptr && own == first) {
-    return wire::Saved{save.sequence, own->sequence == save.sequence ? own->frame : save.position,
-                       epoch, places_for_players(record, viewing_), for_wire(rank_)};
+  if (is_first) {
+    return wire::Saved{save.sequence,
+                       first->sequence == save.sequence ? first->frame : save.position, epoch,
+                       places_for_players(record, viewing_), for_wire(rank_)};
   }
   // Only the player knows whether it still plays, or how long ago it stopped.
-  const bool may_be_later = first != nullptr && save.pressed_ago && save.paused_ago &&
-                            !dated.recent && before(dated.came, *save.paused_ago) > first->time;
-  if (own != nullptr && (save.claim || may_be_later)) return ticket(now, save, record);
+  const bool may_be_later = first && save.pressed_ago && save.paused_ago && !dated.recent &&
+                            before(dated.came, *save.paused_ago) > first->time;
+  const bool claims = save.claim && !(dated.update && gives_way(*dated.update, record));
+  if (claims || may_be_later) return ticket(now, save, record);
   return wire::Unsaved{save.sequence, wire::UnsavedReason::kSuperseded,    record.place(), true,
                        epoch,         places_for_players(record, viewing_)};
 }

@@ -2,6 +2,7 @@
 
 #include "base/core/library.h"
 #include "protocol/positions/position_store.h"
+#include "protocol/positions/update.h"
 #include "protocol/wire/viewer_messages.h"
 
 namespace convoy {
@@ -11,9 +12,7 @@ std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
                                                 std::uint64_t viewing = 0);
 // How far the student has got: the latest place that is no glance, or else the latest.
 std::optional<wire::KeptPlace> progress_place(const PositionRecord& record);
-inline LectureCut cut_of(const LectureInfo& lecture) {
-  return {lecture.untrimmed_recording, {lecture.first, lecture.frames}};
-}
+LectureCut cut_of(const LectureInfo& lecture);
 
 // A save can be on its way for any time.
 struct DatedSave {
@@ -22,25 +21,12 @@ struct DatedSave {
   Time received{};
   std::optional<Time> earliest_sent;  // As its connection shows.
   WallTime stamp = 0;
-  // `update_for` sets these, by the store's clock.
+  // These are set once the store's clock is known.
   WallTime came = 0;
   WallTime written_after = 0;
   bool recent = false;  // Its stamp shows that it was not held up.
+  std::optional<PlaceUpdate> update;
 };
-
-// Calls `write` once the store's clock is known, as a date by the edge's own could pass an erasure
-// or later saves. That takes a read just after the edge's start, and `failed` is told if it fails.
-template <typename Write, typename Failed>
-void with_clock(Time now, PositionStore& store, const PositionKey& key,
-                PositionStore::Urgency urgency, Write write, Failed failed) {
-  if (store.clock(now, key) != 0) return write(now);
-  store.submit(now, {.key = key, .urgency = std::max(urgency, PositionStore::Urgency::kPrompt)},
-               [&store, key, write, failed](Time then, const PositionStore::Result& read) mutable {
-                 if (!read.quorum) return failed(then, read);
-                 if (store.clock(then, key) != 0) return write(then);
-                 failed(then, PositionStore::Result{.failure = PositionStore::Failure::kUnsent});
-               });
-}
 
 // Turns one viewing's saves into writes, and what the store then holds into answers.
 // docs/positions.md gives the rules, and tests/model checks them.
@@ -61,17 +47,23 @@ class Saves {
   void begin_at(std::optional<Frame> frame);
   // One that came `with_play` was written before the admission.
   DatedSave receive(Time now, const wire::Save& save, bool with_play);
-  // The store's clock must be known.
-  PlaceUpdate update_for(Time now, DatedSave& dated) const;
-  // True, once, if the viewing is first by a rank that a disk from before a loss of data could
-  // beat. The save is then to be written again.
-  bool renews_rank(Time now, const PositionStore::Result& result);
+  // Its one write, if it needs no read first. `in_haste` also does without the viewing's own row.
+  std::optional<PositionRecord> routine_write(Time now, DatedSave& dated, bool in_haste);
+  // What is to be written for it, now that a quorum has answered. Nothing if the student was
+  // erased. The store's clock must be known.
+  std::optional<PositionRecord> decide(Time now, DatedSave& dated,
+                                       const PositionStore::Result& result);
+  // A write may or may not have been stored.
+  void on_failure() { known_.reset(); }
   // `saved`, `unsaved` or `ticket`. A quorum holds `record` after the save's update.
   wire::EdgeMessage answer(Time now, const DatedSave& dated, const PositionRecord& record);
   // Has the player save again, and gives it no generation that it had not.
   wire::Ticket ticket(Time now, const wire::Save& save, const PositionRecord& record);
 
  private:
+  void date(Time now, DatedSave& dated);
+  Duration held_up(const DatedSave& dated);
+  PlaceUpdate& update_for(Time now, DatedSave& dated);
   wire::EdgeMessage answer_after_erasure(Time now, const DatedSave& dated,
                                          const PositionRecord& record);
 
@@ -81,8 +73,14 @@ class Saves {
   LectureCut cut_;
   std::uint32_t played_recording_ = 0;
   std::optional<Frame> began_at_;
-  std::uint64_t rank_ = 0;  // As in `saved`.
-  Time intact_since_ = Time::min();
+  std::optional<Place> known_;  // Its row, as the store last answered.
+  std::uint64_t rank_ = 0;      // As in `saved`, or 0 if it was not first then.
+  // The first save with the latest stamp. No later step of the clocks makes one seem held up.
+  struct Stamped {
+    WallTime stamp = 0;
+    WallTime came = 0;
+    Time received{};
+  } stamped_;
 
   // These stand in for what a simple player does not send.
   std::uint32_t client_ = 0;  // Where it began, which the reloads of one link share.
