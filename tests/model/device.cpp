@@ -1,6 +1,9 @@
 #include "model/device.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "model/site.h"
 
 namespace convoy::testing {
 namespace {
@@ -9,17 +12,17 @@ constexpr std::size_t kMostOpenLinks = 5;
 
 }  // namespace
 
-Device::Device(World& world, Ledger& ledger, std::uint32_t browser, std::uint32_t seed)
+Device::Device(World& world, PlaceJudge& judge, std::uint32_t browser, std::uint32_t seed, Bug bug)
     : world_(world),
       host_(world.host(fmt::format("d{}", browser))),
-      ledger_(ledger),
+      judge_(judge),
       browser_(browser),
+      bug_(bug),
       context_{host_, *this, *this, *this, {}, Random(seed)} {
   host_.add_actor(*this);
 }
 
 void Device::start(const Address& edge, bool reloaded, bool continues) {
-  note_playing();
   if (reloaded) context_.device = {};
   ++sitting_;
   viewing_ = 0;
@@ -39,6 +42,7 @@ void Device::dial(const Address& edge, wire::Play play) {
   play.lecture = kModelKey.lecture;
   play.feed = false;
   link_ = host_.dial_edge(edge, kModelKey.student, wire::encode(play), *this);
+  dialled_at_ = world_.now();
   link_ready_ = false;
   links_[link_] = {sitting_};
   // An edge allows a student only so many.
@@ -58,11 +62,11 @@ void Device::press() {
   playing_ = true;
   pressed_at_ = world_.now();
   saver_.value().press(host_.now());
-  if (context_.device.id != 0) ledger_.on_press(context_.device.id, pressed_at_);
+  if (context_.device.id != 0) judge_.on_press(context_.device.id, pressed_at_);
 }
 
 void Device::pause() {
-  note_playing();
+  if (playing_) paused_at_ = world_.now();
   playing_ = false;
   saver_.value().release(host_.now());
   if (connected()) send(wire::Halt{});
@@ -77,10 +81,6 @@ void Device::show(Frame first, Frame end) {
   if (playing_) saver_.value().on_shown(first, end);
 }
 
-void Device::note_playing() {
-  if (playing_ && admitted()) ledger_.on_playing(viewing_);
-}
-
 void Device::send(const wire::PlayerMessage& message) {
   host_.send(link_, Encoding::kText, make_bytes(wire::encode(message)));
 }
@@ -89,23 +89,11 @@ void Device::on_message(Time now, LinkId link, Encoding, std::string_view text) 
   const wire::EdgeMessage message = wire::decode_edge_message(text).value();
   Link& from = links_.at(link);
   const auto* saved = std::get_if<wire::Saved>(&message);
-  if (saved != nullptr) {
-    ledger_.on_stored(from.viewing, saved->sequence, /*first=*/true);
-    ledger_.on_told(saved->places);
-  }
   const auto* unsaved = std::get_if<wire::Unsaved>(&message);
-  if (unsaved != nullptr && unsaved->kept) {
-    ledger_.on_stored(from.viewing, unsaved->sequence, /*first=*/false);
-    ledger_.on_told(unsaved->places);
-  }
-  if (unsaved != nullptr && !unsaved->kept && unsaved->reason == wire::UnsavedReason::kSuperseded) {
-    ledger_.on_refused();
-  }
   const auto* admitted = std::get_if<wire::Admitted>(&message);
   if (admitted != nullptr) from.viewing = admitted->viewing;
-  if (admitted != nullptr && admitted->frame != 0) {
-    ledger_.on_continued(admitted->viewing, admitted->frame);
-  }
+  spdlog::debug("{} {} {} hears {}", true_time(world_), host_.address(), from.viewing, text);
+  judge_.on_answer(from.viewing, message);
   if (from.sitting != sitting_) return;
   player::Saver& saver = saver_.value();
   if (saved != nullptr) saver.on_saved(now, *saved);
@@ -117,7 +105,7 @@ void Device::on_message(Time now, LinkId link, Encoding, std::string_view text) 
   }
   if (admitted == nullptr || link != link_) return;
   if (viewing_ == 0 && admitted->frame != 0) saver.replace(admitted->frame);
-  if (viewing_ == 0) ledger_.on_press(admitted->viewing, pressed_at_);
+  if (viewing_ == 0) judge_.on_press(admitted->viewing, pressed_at_);
   saver.on_stamp(now, admitted->clock);
   viewing_ = context_.device.id = admitted->viewing;
   link_ready_ = true;
@@ -134,10 +122,56 @@ Time Device::poll(Time now) {
   if (saver.send_due() > now) return saver.send_due();
   wire::Save save = saver.take(now);
   save.client = browser_;
-  note_playing();
-  ledger_.on_sent(viewing_, save);
+  // A seek in a pause counts as play.
+  judge_.on_played(viewing_, save.paused_ago ? paused_at_ : world_.now());
+  const Duration doubt =
+      save.stamp_ago ? Duration(true_time(world_) - save.stamp.value_or(0)) - *save.stamp_ago
+                     : world_.now() - dialled_at_;
+  judge_.on_sent(viewing_, save, std::max<Duration>(doubt, 0s));
+  plant_bug(save);
+  if (spdlog::should_log(spdlog::level::debug))
+    spdlog::debug("{} {} {} sends {}", true_time(world_), host_.address(), viewing_,
+                  wire::encode(save));
   send(save);
   return saver.send_due();
+}
+
+void Device::plant_bug(wire::Save& save) const {
+  switch (bug_) {
+    case Bug::kNone:
+      return;
+    case Bug::kReplaceAnotherPlace:
+      if (save.from) save.from = save.position - 1;
+      return;
+    case Bug::kCountNoPlay:
+      save.played = 0;
+      return;
+    case Bug::kCountTooMuchPlay:
+      save.played.reset();
+      return;
+    case Bug::kForgetTheSource:
+      save.from.reset();
+      return;
+    case Bug::kForgetTheBrowser:
+      save.client = 1;
+      return;
+    case Bug::kLeadByArrival:
+      save.claim = save.pressed_ago.has_value();
+      save.paused_ago.reset();
+      return;
+    case Bug::kNeverLead:
+      save.claim = false;
+      save.pressed_ago.reset();
+      return;
+    case Bug::kReviveOnARetry:
+      if (save.paused_ago && !save.from) save.from = save.position;
+      return;
+    case Bug::kKeepNoRuns:
+      save.runs.clear();
+      return;
+    case Bug::kIgnoreErasures:
+      save.pressed_ago = 0s;
+  }
 }
 
 }  // namespace convoy::testing

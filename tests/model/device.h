@@ -3,17 +3,32 @@
 #include <map>
 #include <optional>
 
-#include "model/ledger.h"
+#include "support/places/place_judge.h"
 #include "support/world/world.h"
 #include "tools/player/saver.h"
 
 namespace convoy::testing {
 
+// Each changes a save behind the judge's back, so that the store does what such a mistake would.
+enum class Bug : std::uint8_t {
+  kNone,
+  kReplaceAnotherPlace,
+  kCountNoPlay,
+  kCountTooMuchPlay,
+  kForgetTheSource,
+  kForgetTheBrowser,
+  kLeadByArrival,
+  kNeverLead,
+  kReviveOnARetry,
+  kKeepNoRuns,
+  kIgnoreErasures,
+};
+
 // The production saver, on connections that ask for no frames. Those that it has left may stay
 // open, and it still hears their answers.
 class Device : public LinkHandler, public Actor, private PlayerHost, private ViewerEvents {
  public:
-  Device(World& world, Ledger& ledger, std::uint32_t browser, std::uint32_t seed);
+  Device(World& world, PlaceJudge& judge, std::uint32_t browser, std::uint32_t seed, Bug bug);
 
   // A new viewing. A reloaded page has forgotten the last.
   void start(const Address& edge, bool reloaded, bool continues);
@@ -46,12 +61,13 @@ class Device : public LinkHandler, public Actor, private PlayerHost, private Vie
   std::string token(Time) override { return {}; }
   void dial(const Address& edge, wire::Play play);
   void send(const wire::PlayerMessage& message);
-  void note_playing();
+  void plant_bug(wire::Save& save) const;
 
   World& world_;
   Host& host_;
-  Ledger& ledger_;
+  PlaceJudge& judge_;
   std::uint32_t browser_;
+  Bug bug_;
   player::Context context_;
   std::optional<player::Saver> saver_;
   std::map<LinkId, Link> links_;
@@ -62,6 +78,8 @@ class Device : public LinkHandler, public Actor, private PlayerHost, private Vie
   wire::Saved acknowledged_;
   bool playing_ = false;
   Time pressed_at_;
+  Time paused_at_;
+  Time dialled_at_;
   std::uint64_t times_superseded_ = 0;
 };
 

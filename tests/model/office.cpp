@@ -43,17 +43,17 @@ const LostStore& lost_store(std::uint32_t history) {
 }  // namespace
 
 // The ledger is lost with the store in half of the histories.
-Office::Office(World& world, std::vector<Address> replicas, Ledger& ledger, std::uint32_t history)
+Office::Office(World& world, std::vector<Address> replicas, PlaceJudge& judge, std::uint32_t history)
     : world_(world),
       host_(world.host("office")),
       replicas_(std::move(replicas)),
-      ledger_(ledger),
+      judge_(judge),
       lost_store_(lost_store(history / 2).backup),
       ledger_text_(history % 2 == 0 ? lost_store(history / 2).ledger : "") {}
 
 void Office::erase() {
   if (!idle()) return;
-  ledger_.on_erasure_began(world_.now());
+  judge_.on_erasure_began();
   run_erase();
 }
 
@@ -78,12 +78,11 @@ void Office::restore_own_backup() {
 
 void Office::restore_lost_store() {
   if (!idle()) return;
-  ledger_.on_foreign_restore(kLostFrames);
+  judge_.on_foreign_restore(kLostFrames);
   restore(lost_store_);
 }
 
 void Office::restore(const Pages& pages) {
-  ledger_.allow_lag();
   run(Job::kRestore, [&](store::Session& session) {
     store::BackupSummary summary{.in_ledger = file_.value().erasures_under({})};
     for (const std::string& page : pages) summary.add(page);
@@ -117,7 +116,7 @@ bool Office::idle() {
   if (job_ == Job::kRestore) ++restores;
   if (job_ == Job::kErase) {
     ++erasures;
-    ledger_.on_erasure_ended();
+    judge_.on_erasure_ended();
   }
   return true;
 }

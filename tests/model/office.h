@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "model/ledger.h"
+#include "support/places/place_judge.h"
 #include "roles/store/ledger.h"
 #include "roles/store/session.h"
 #include "support/world/world.h"
@@ -18,7 +18,7 @@ namespace convoy::testing {
 class Office {
  public:
   // An earlier store, which was lost, had the student too. `history` says what became of it.
-  Office(World& world, std::vector<Address> replicas, Ledger& ledger, std::uint32_t history);
+  Office(World& world, std::vector<Address> replicas, PlaceJudge& judge, std::uint32_t history);
   ~Office() { stop(); }
 
   // It is repeated until it succeeds.
@@ -45,7 +45,7 @@ class Office {
   World& world_;
   Host& host_;
   std::vector<Address> replicas_;
-  Ledger& ledger_;
+  PlaceJudge& judge_;
   const Pages& lost_store_;
   std::string ledger_text_;
   Pages backup_;

@@ -2,7 +2,7 @@
 // messages back, processes freeze and restart, disks are lost, the shard grows, clocks step, and an
 // operator erases and restores. SPDLOG_LEVEL=debug shows each write and answer.
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
@@ -25,7 +25,8 @@ const std::vector<Address> kReplicas{"r0", "r1", "r2", "r3", "r4"};
 const std::vector<Address> kFirstThree{"r0", "r1", "r2"};
 
 struct Conditions {
-  bool store_fails = true;  // Otherwise the replicas are in step, and the order is judged too.
+  bool store_fails = true;
+  bool one_lags = false;  // One replica at a time hangs, freezes or is down, for many steps.
   bool grows = false;       // From three replicas to five, during the race.
   bool operated = false;    // With erasures, backups and restores.
   bool clocks_step = false;
@@ -41,10 +42,9 @@ struct Totals {
   std::uint64_t erasures = 0;
   std::uint64_t restores = 0;
   // These count races.
-  std::uint64_t capped = 0;
   std::uint64_t pushed_out = 0;
   std::uint64_t misled = 0;  // By a clock.
-  std::uint64_t misordered = 0;
+  std::uint64_t ties = 0;
   std::uint64_t growths = 0;  // That ended while the devices still raced.
   std::vector<std::string> problems;
 };
@@ -63,16 +63,15 @@ class Race {
       replicas_.back().clock = kTimeAtWorldZero / 1us;
     }
     for (const char* name : {"e0", "e1", "e2"}) {
-      sites_.emplace_back(world_, name, kReplicas, ledger_, conditions.bug).restart(random_());
+      sites_.emplace_back(world_, name, kReplicas, judge_).restart(random_());
       sites_.back().clock_error = any_of<Duration>({0s, 0s, 1h, -1h});
     }
     const int devices = conditions.devices;
     for (int count = devices != 0 ? devices : any_of({1, 2, 2, 2, 3, 3}); count > 0; --count) {
-      devices_.emplace_back(world_, ledger_, count, random_());
+      devices_.emplace_back(world_, judge_, count, random_(), conditions.bug);
     }
-    if (conditions.operated) office_.emplace(world_, kFirstThree, ledger_, random_());
-    if (conditions.store_fails) ledger_.allow_lag();
-    if (conditions.clocks_step) ledger_.allow_wrong_clocks();
+    if (conditions.operated) office_.emplace(world_, kFirstThree, judge_, random_());
+    if (conditions.clocks_step) judge_.allow_wrong_clocks();
   }
 
   void run(Totals& totals) {
@@ -86,15 +85,17 @@ class Race {
     for (int step = 0; step < steps; ++step) {
       if (step >= first_growing_step && growing_ && grow()) ++totals.growths;
       chance(steps_to_a_fault) ? strike(pace) : act(pick(devices_));
+      if (conditions_.one_lags && chance(6)) lag(pace);
+      if (chance(8)) ask(pick(sites_));
       if (office_ && office_->idle() && chance(15)) operate(*office_);
       if (conditions_.clocks_step && chance(10)) step_clocks();
       world_.run_for(random_between(random_, 0s, pace));
     }
     if (devices_.size() == 1 && !reloaded_ && !office_ && devices_[0].times_superseded() > 0) {
-      ledger_.complain("a student's only device was superseded");
+      judge_.complain("a student's only device was superseded");
     }
     let_one_device_play_on();
-    for (const std::string& problem : ledger_.problems()) {
+    for (const std::string& problem : judge_.problems()) {
       totals.problems.push_back(fmt::format("seed {}: {}", seed_, problem));
       if (conditions_.bug == Bug::kNone) break;
     }
@@ -122,8 +123,10 @@ class Race {
     const Time began = world_.now();
     run_until([&] { return is_saved(devices_[1]) && is_saved(devices_[2]); });
     EXPECT_LT((world_.now() - began) / 1ms, (14 * distance + 300ms) / 1ms);
-    EXPECT_EQ(ledger_.problems(), std::vector<std::string>());
-    EXPECT_EQ(ledger_.counts().writes, ledger_.counts().sent);
+    EXPECT_EQ(judge_.problems(), std::vector<std::string>());
+    std::uint64_t writes = 0;
+    for (const Site& site : sites_) writes += site.writes;
+    EXPECT_EQ(writes, judge_.counts().sent);
   }
 
   // The save comes before its edge has heard any replica.
@@ -161,17 +164,16 @@ class Race {
   }
 
   void add_counts(Totals& totals) const {
-    const Ledger::Counts& counts = ledger_.counts();
+    const PlaceJudge::Counts& counts = judge_.counts();
     totals.first += counts.first;
     totals.kept += counts.kept;
     totals.takeovers += counts.takeovers;
     totals.refused += counts.refused;
     totals.erasures += office_ ? office_->erasures : 0;
     totals.restores += office_ ? office_->restores : 0;
-    totals.capped += counts.capped ? 1 : 0;
-    totals.pushed_out += counts.pushed_out ? 1 : 0;
-    totals.misled += ledger_.has_right_clocks() ? 0 : 1;
-    totals.misordered += counts.misordered ? 1 : 0;
+    totals.pushed_out += counts.pushed_out > 0 ? 1 : 0;
+    totals.misled += judge_.has_right_clocks() ? 0 : 1;
+    totals.ties += counts.ties > 0 ? 1 : 0;
   }
 
   // Runs the command until it succeeds, and says whether it has.
@@ -241,6 +243,36 @@ class Race {
     world_.at(until, [=, this] { world_.heal(from, to); });
   }
 
+  void freeze(Host& host, Time until) {
+    host.freeze();
+    world_.at(until, [&host] { host.wake(); });
+  }
+
+  void hang(SimulatedStoreNode& replica, Time until) {
+    replica.disk().hang();
+    world_.at(until, [&replica] { replica.disk().recover(); });
+  }
+
+  // It then gets much at once, and in another order than the others did.
+  void lag(Duration pace) {
+    if (world_.now() < lags_until_ || !all_serve()) return;
+    SimulatedStoreNode& replica = pick(replicas_);
+    const Time until = lags_until_ = world_.now() + random_between(random_, 0s, 40 * pace);
+    healed_ = std::max(healed_, until);
+    if (chance(3)) return hang(replica, until);
+    if (chance(2)) return freeze(replica.host(), until);
+    if (chance(2)) return hold_back(any_edge(), replica.host().address(), until);
+    replica.stop();
+    world_.at(until, [&replica] { replica.start(); });
+  }
+
+  // As a course's page does.
+  static void ask(Site& site) {
+    site.host.post({}, [&site](Time now) {
+      site.read(now, kModelKey, now + 1s, [](Time, const PositionStore::Result&) {});
+    });
+  }
+
   void strike(Duration pace) {
     Site& site = pick(sites_);
     SimulatedStoreNode& replica = pick(replicas_);
@@ -248,12 +280,11 @@ class Race {
     const Address& device = pick(devices_).host().address();
     const Time until = world_.now() + random_between(random_, 0s, pace * any_of({3, 10, 30}));
     healed_ = std::max(healed_, until);
-    switch (random_below(random_, conditions_.store_fails ? 10 : 4)) {
+    switch (random_below(random_, conditions_.store_fails ? 12 : 4)) {
       case 0:
         return site.restart(random_());
       case 1:
-        site.host.freeze();
-        return world_.at(until, [&site] { site.host.wake(); });
+        return freeze(site.host, until);
       case 2:
         return hold_back(device, edge, until);
       case 3:
@@ -273,6 +304,10 @@ class Race {
         return;
       case 8:
         return replica.start();
+      case 9:
+        return hang(replica, until);
+      case 10:
+        return freeze(replica.host(), until);
       default:
         // Two disks at a time among five replicas, and one until then, be it a newcomer's.
         if (!all_serve() || !std::ranges::all_of(lost_, &SimulatedStoreNode::ready)) return;
@@ -288,17 +323,17 @@ class Race {
   // The others pause, but what they have sent, and their last saves, still go on.
   void let_one_device_play_on() {
     world_.run_for(std::max(healed_ - world_.now(), Duration{}));
-    if (!run_until([&] { return grow(); })) return ledger_.complain("the shard never grew");
-    if (!run_until([&] { return all_serve(); })) return ledger_.complain("a replica is stuck");
+    if (!run_until([&] { return grow(); })) return judge_.complain("the shard never grew");
+    if (!run_until([&] { return all_serve(); })) return judge_.complain("a replica is stuck");
     if (office_ && !run_until([&] { return office_->idle(); }))
-      return ledger_.complain("a command is stuck");
+      return judge_.complain("a command is stuck");
     Device& lone = pick(devices_);
     for (Device& device : devices_) {
       if (device.admitted()) device.pause();
     }
     // By wrong clocks, a claim that is still on its way may seem the later one.
     // Erasures that follow each other are each dated a second later.
-    if (!ledger_.has_right_clocks() || office_) world_.run_for(10s);
+    if (!judge_.has_right_clocks() || office_) world_.run_for(10s);
     if (lone.admitted()) {
       lone.press();
       lone.reconnect(any_edge(), chance(2));
@@ -307,10 +342,10 @@ class Race {
     }
     lone.save(++last_position_);
     if (!run_until([&] { return lone.saved_first() == last_position_; })) {
-      return ledger_.complain("the only device that plays was never acknowledged");
+      return judge_.complain("the only device that plays was never acknowledged");
     }
     world_.run_for(50ms);
-    if (read(pick(sites_)) != last_position_) ledger_.complain("the last save was not read back");
+    if (read(pick(sites_)) != last_position_) judge_.complain("the last save was not read back");
   }
 
   std::optional<Frame> read(Site& site) {
@@ -331,7 +366,7 @@ class Race {
   bool growing_;  // The shard has yet to get its last two replicas.
   World world_;
   Random random_;
-  Ledger ledger_;
+  PlaceJudge judge_{world_};
   std::deque<SimulatedStoreNode> replicas_;
   std::vector<SimulatedStoreNode*> lost_;  // The last to lose their disks.
   std::deque<Site> sites_;
@@ -340,6 +375,7 @@ class Race {
   std::unique_ptr<Operator<store::change_layout>> growth_;
   Frame last_position_ = 0;
   Time healed_;
+  Time lags_until_;
   bool crowded_ = false;  // With enough viewings to reach the cap.
   bool reloaded_ = false;
 };
@@ -352,7 +388,7 @@ std::uint32_t setting(const char* name, std::uint32_t otherwise) {
 #ifdef CONVOY_SANITIZE
 constexpr std::uint32_t kSeeds = 60;
 #else
-constexpr std::uint32_t kSeeds = 300;
+constexpr std::uint32_t kSeeds = 400;
 #endif
 
 class Ownership : public ::testing::Test {
@@ -369,17 +405,17 @@ class Ownership : public ::testing::Test {
     fmt::print(
         "{} races: {} failed. {} saves were first, {} kept and {} refused. {} takeovers, {} "
         "erasures, {} restores. "
-        "Races with a place pushed out: {}, a row capped: {}, growth: {}, a wrong order: {}, a "
+        "Races with a place pushed out: {}, growth: {}, a tie: {}, a "
         "wrong clock: {}\n",
         seeds, totals.problems.size(), totals.first, totals.kept, totals.refused, totals.takeovers,
-        totals.erasures, totals.restores, totals.pushed_out, totals.capped, totals.growths,
-        totals.misordered, totals.misled);
-    EXPECT_THAT(totals.problems, ::testing::IsEmpty())
-        << "replay with CONVOY_MODEL_FIRST_SEED, CONVOY_MODEL_SEEDS=1 and SPDLOG_LEVEL=debug";
+        totals.erasures, totals.restores, totals.pushed_out, totals.growths,
+        totals.ties, totals.misled);
+    EXPECT_TRUE(totals.problems.empty())
+        << fmt::format("{}\n", fmt::join(totals.problems, "\n")) << "replay with CONVOY_MODEL_FIRST_SEED, CONVOY_MODEL_SEEDS=1 and SPDLOG_LEVEL=debug";
     // A rule that always gave way would lose nothing either.
     EXPECT_GE(totals.takeovers, seeds / 2);
     EXPECT_GE(totals.kept, seeds / 2);
-    EXPECT_GE(totals.capped, seeds / 50);
+    EXPECT_GE(totals.pushed_out, seeds / 10);
     EXPECT_LE(totals.misled, conditions.clocks_step ? seeds : 0);
   }
 
@@ -391,9 +427,12 @@ TEST_F(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) {
   run_races({.store_fails = false});
 }
 
-TEST_F(Ownership, NoOutageLosesAPlace) {
+TEST_F(Ownership, NoOutageLosesRevivesOrMisordersAPlace) {
   run_races({});
-  EXPECT_LE(totals.misordered, seeds / 50);
+}
+
+TEST_F(Ownership, OneReplicaThatLagsChangesNoAnswer) {
+  run_races({.store_fails = false, .one_lags = true});
 }
 
 TEST_F(Ownership, HoldsWhileThreeReplicasGrowToFive) {
@@ -402,7 +441,7 @@ TEST_F(Ownership, HoldsWhileThreeReplicasGrowToFive) {
 }
 
 TEST_F(Ownership, ErasuresHoldAndRestoresLoseNoPlace) {
-  run_races({.operated = true});
+  run_races({.one_lags = true, .operated = true});
   EXPECT_GE(totals.erasures, seeds / 4);
   EXPECT_GE(totals.refused, seeds / 4);
   EXPECT_GE(totals.restores, seeds / 4);
@@ -411,13 +450,17 @@ TEST_F(Ownership, ErasuresHoldAndRestoresLoseNoPlace) {
 TEST_F(Ownership, NoStepOfAClockLosesAPlace) { run_races({.operated = true, .clocks_step = true}); }
 
 TEST_F(Ownership, EachPlantedBugIsCaught) {
-  const std::pair<Bug, const char*> symptoms[] = {{Bug::kReplaceTheFirstPlace, "is lost"},
-                                                  {Bug::kCountNoPlay, "is taken for a glance"},
-                                                  {Bug::kForgetTheSource, "is taken for a glance"},
-                                                  {Bug::kLeadByArrival, "is first, though"},
-                                                  {Bug::kReviveOnARetry, "is back"},
-                                                  {Bug::kKeepNoRuns, "the play from"},
-                                                  {Bug::kIgnoreErasures, "after an erasure"}};
+  const std::pair<Bug, const char*> symptoms[] = {{Bug::kReplaceAnotherPlace, "is lost after"},
+      {Bug::kCountNoPlay, "is taken for a glance"},
+      {Bug::kCountTooMuchPlay, "is taken for more"},
+      {Bug::kForgetTheSource, "is taken for a glance"},
+      {Bug::kForgetTheBrowser, "is lost after"},
+      {Bug::kLeadByArrival, "is first, though"},
+      {Bug::kLeadByArrival, "is listed above"},
+      {Bug::kNeverLead, "is first, and not"},
+      {Bug::kReviveOnARetry, "is back"},
+      {Bug::kKeepNoRuns, "the play from"},
+      {Bug::kIgnoreErasures, "after an erasure"}};
   for (const auto& [bug, symptom] : symptoms) {
     const auto has_symptom = ::testing::Contains(::testing::HasSubstr(symptom));
     const Conditions conditions{

@@ -4,13 +4,14 @@
 #include <vector>
 
 #include "base/core/synthetic_library.h"
-#include "model/ledger.h"
+#include "support/places/place_judge.h"
 #include "roles/edge/bench.h"
 #include "roles/store/store_client.h"
 #include "support/world/world.h"
 
 namespace convoy::testing {
 
+inline const PositionKey kModelKey{"ana", 7};
 inline constexpr Duration kTimeAtWorldZero = 480'000h;
 
 // The time of day, if the clock is right.
@@ -18,29 +19,17 @@ inline WallTime true_time(const World& world) {
   return (kTimeAtWorldZero + world.now().time_since_epoch()) / 1us;
 }
 
-// Each changes what an edge writes, as if the edge or the replicas had that mistake.
-enum class Bug : std::uint8_t {
-  kNone,
-  kReplaceTheFirstPlace,
-  kCountNoPlay,
-  kForgetTheSource,
-  kLeadByArrival,
-  kReviveOnARetry,
-  kKeepNoRuns,
-  kIgnoreErasures,
-};
-
-// An edge process, whose writes and answers the ledger sees.
+// An edge process, whose answers from the store are judged, as a student who asked could get them.
 class Site : private PositionStore {
  public:
-  Site(World& world, const Address& address, std::vector<Address> replicas, Ledger& ledger,
-       Bug bug);
+  Site(World& world, const Address& address, std::vector<Address> replicas, PlaceJudge& judge);
 
   void restart(std::uint32_t seed);
   using PositionStore::read;
 
   Host& host;
   Duration clock_error{};
+  std::uint64_t writes = 0;
 
  private:
   void hurry() override { client_.value().hurry(); }
@@ -49,13 +38,10 @@ class Site : private PositionStore {
   WallTime least_clock(Time now, const PositionKey& key) const override {
     return client_.value().agreed_epoch(now, key, 0);
   }
-  void plant_bug(PlaceUpdate& update) const;
 
   World& world_;
   std::vector<Address> replicas_;
-  Ledger& ledger_;
-  Bug bug_;
-  std::optional<Frame> first_place_;  // In the last answer.
+  PlaceJudge& judge_;
   SyntheticLibrary library_;
   FakeDirectory directory_;
   std::optional<store::StoreClient> client_;

@@ -22,6 +22,7 @@ const ReplicaFault kReplicaFaults[] = {
     {"Killed", [](Cluster& cluster, StoreNode& node, const auto&) { cluster.kill(node); }},
     {"Frozen", [](Cluster& cluster, StoreNode& node, const auto&) { cluster.freeze(node); }},
     {"FullDisk", [](Cluster&, StoreNode& node, const auto&) { node.disk().full = true; }},
+    {"HungDisk", [](Cluster&, StoreNode& node, const auto&) { node.disk().hang(); }},
     {"EmptyDisk",
      [](Cluster& cluster, StoreNode& node, const auto&) {
        cluster.kill(node);
@@ -51,6 +52,7 @@ void fail_in_turn(const ReplicaFault& fault, const Shape& shape, Duration longes
     fault.strike(cluster, replica, old);
     simulation.run_until(cluster.elapsed() + 5s);
     replica.disk().full = false;
+    replica.disk().recover();
     cluster.repair(replica);
   }
   finish_with_no_harm_to(simulation, {audience, settled});

@@ -61,6 +61,7 @@ class Storm {
     repeat(random_between(random(), 60ms, 400ms), [this] { inject_fault(); });
     if (steps_clocks()) repeat(700ms, [this] { step_clocks(); });
     if (has_rare_faults()) repeat(500ms, [this] { inject_rare_fault(); });
+    if (workload_ == Workload::kCrowdedPlaces) repeat(400ms, [this] { hang_a_disk(); });
     while (world().now() < end_) step();
     world().run_for(3s);
     const Time limit = world().now() + 60s;
@@ -233,6 +234,12 @@ class Storm {
     const Address& address = groups_[group][below(groups_[group].size())];
     if (chance(4)) return hang(cluster_.node(address), 8s);
     chance(2) ? ambush(group) : stop_as_a_peer_fails(group, address);
+  }
+
+  void hang_a_disk() {
+    SimulatedDisk& disk = cluster_.node(some_node()).disk();
+    disk.hang();
+    later([&disk] { disk.recover(); });
   }
 
   // Every call that begins in the next while takes a good part of `length`.
@@ -472,8 +479,8 @@ class Storm {
   std::map<std::uint64_t, std::string> meanings_;
   std::uint64_t writes_ = 0;
   History history_;
-  Students students_{random(), workload_ == Workload::kPlacesWithEarlyAnswers,
-                     steps_clocks() ? 2 * kMostPlaces : kMostPlaces};
+  Students students_{world(), workload_ == Workload::kPlacesWithEarlyAnswers,
+                     steps_clocks() || workload_ == Workload::kCrowdedPlaces ? 2 * kMostPlaces : kMostPlaces, !steps_clocks()};
   StormResult result_;
 };
 

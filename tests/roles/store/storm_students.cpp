@@ -1,6 +1,7 @@
 #include "roles/store/storm_students.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "roles/store/cluster.h"
 
@@ -13,42 +14,47 @@ constexpr std::size_t kSavesPerStudent = 16;
 
 }  // namespace
 
-// The first place stays, however old it is. The others must not be known to be older. A replica
-// that gets a save late dates it after those that it has, and the save then counts as that late.
-bool Students::may_push_out(const PositionKey& key, const Places& places,
-                            const Sequences& earlier) {
-  const auto is_older = [&](const Place& place) {
-    return earlier.contains(place.viewing) && place.sequence <= earlier.at(place.viewing) &&
-           place.time == students_[key][place.viewing].first_dated.at(place.sequence);
-  };
-  return places.size() == kMostPlaces && std::ranges::count_if(places, is_older) <= 1;
+Students::Student& Students::student(const PositionKey& key) {
+  Student& student = students_.try_emplace(key, world_).first->second;
+  if (!right_clocks_) student.judge.allow_wrong_clocks();
+  return student;
 }
 
-// No two saves of a student name one frame, so none continues from another's place.
-Frame Students::frame_of(std::uint64_t viewing, std::uint64_t sequence) const {
-  return static_cast<Frame>(sequence * viewings_ + viewing);
+std::vector<std::string> Students::violations() const {
+  std::vector<std::string> all;
+  for (const auto& [key, student] : students_) {
+    for (const std::string& problem : student.judge.problems())
+      all.push_back(fmt::format("{}: {}", key.student, problem));
+  }
+  return all;
+}
+
+std::size_t Students::kept() const {
+  std::size_t kept = 0;
+  for (const auto& [key, student] : students_) kept += student.judge.counts().kept;
+  return kept;
 }
 
 void Students::act() {
   const std::size_t earliest = saves_ / kSavesPerStudent;
-  if (chance(4)) return read(key(random_below(random_, earliest + kWatching)));
+  if (chance(4)) return read(key(below(earliest + kWatching)));
   ++saves_;
-  const PositionKey student = key(earliest + random_below(random_, kWatching));
-  const std::uint64_t id = 1 + random_below(random_, viewings_);
-  const bool begins = students_[student][id].sent == 0;
-  // An old connection's save may come so late that it counts as a new one.
-  if (begins || (!crowded() && chance(8))) connect(student, id);
-  save(student, id, /*claim=*/begins || chance(5));
+  const PositionKey saver = key(earliest + below(kWatching));
+  const std::uint64_t id = 1 + below(viewings_);
+  const bool begins = student(saver).viewings[id].sent == 0;
+  if (begins || chance(8)) connect(saver, id);
+  save(saver, id, /*claim=*/begins || chance(5));
 }
 
 std::size_t Students::read_all() {
-  for (const auto& [student, viewings] : students_) read(student);
+  for (const auto& [key, student] : students_) read(key);
   return students_.size();
 }
 
 // The last connection's saves go on.
 void Students::connect(const PositionKey& key, std::uint64_t id) {
-  Viewing& viewing = students_[key][id];
+  Viewing& viewing = student(key).viewings[id];
+  viewing.connected = world_.now();
   viewing.edge = &some_edge();
   viewing.writer = std::make_shared<PositionWriter>(
       viewing.edge->host.now(), *viewing.edge, key, id,
@@ -57,32 +63,28 @@ void Students::connect(const PositionKey& key, std::uint64_t id) {
 }
 
 void Students::save(const PositionKey& key, std::uint64_t id, bool claim) {
-  Viewing& viewing = students_[key][id];
+  auto& [judge, viewings] = student(key);
+  Viewing& viewing = viewings[id];
   wire::Save save;
   save.sequence = ++viewing.sent;
-  save.position = frame_of(id, save.sequence);
+  // No two saves of a student name one frame, so none continues from another's place.
+  save.position = static_cast<Frame>(save.sequence * viewings_ + id);
   save.stamp = viewing.stamp;
   save.claim = claim;
-  if (crowded()) {
-    save.client = static_cast<std::uint32_t>(id);
-    viewing.acknowledged_before[save.sequence] = acknowledged_[key];
-  }
+  save.client = static_cast<std::uint32_t>(id);
+  judge.on_played(id, world_.now());
+  judge.on_sent(id, save, /*doubt=*/world_.now() - viewing.connected);
+  spdlog::debug("{} {} {} sends {}", world_.now().time_since_epoch() / 1us, key.student, id, wire::encode(save));
   viewing.edge->host.post({},
                           [save, writer = viewing.writer](Time now) { writer->save(now, save); });
 }
 
 void Students::hear(const PositionKey& key, std::uint64_t id, const wire::EdgeMessage& answer) {
-  const auto acknowledge = [&](std::uint64_t sequence) {
-    acknowledged_[key][id] = std::max(acknowledged_[key][id], sequence);
-    read(key);
-  };
-  if (const auto* saved = std::get_if<wire::Saved>(&answer)) acknowledge(saved->sequence);
-  if (const auto* unsaved = std::get_if<wire::Unsaved>(&answer); unsaved && unsaved->kept) {
-    ++kept_;
-    acknowledge(unsaved->sequence);
-  }
+  student(key).judge.on_answer(id, answer);
+  const auto* unsaved = std::get_if<wire::Unsaved>(&answer);
+  if (std::holds_alternative<wire::Saved>(answer) || (unsaved != nullptr && unsaved->kept)) read(key);
   if (const auto* ticket = std::get_if<wire::Ticket>(&answer); ticket && chance(2)) {
-    students_[key][id].stamp = ticket->stamp;
+    student(key).viewings[id].stamp = ticket->stamp;
     save(key, id, /*claim=*/true);
   }
 }
@@ -96,37 +98,16 @@ void Students::read(const PositionKey& key) {
 
 PositionStore::Callback Students::judged(const PositionKey& key, PositionStore::Callback done) {
   ++unfinished_;
-  return [this, key, floor = acknowledged_[key], done = std::move(done)](
+  PlaceJudge& judge = student(key).judge;
+  return [this, &judge, asked = judge.on_asking(), done = std::move(done)](
              Time now, const PositionStore::Result& result) {
     --unfinished_;
-    if (result.quorum) judge(key, floor, result.record.value_or(PositionRecord()));
+    if (result.quorum) {
+      ++answered_;
+      judge.on_listing(asked, listing_of(result.record.value_or(PositionRecord())));
+    }
     done(now, result);
   };
-}
-
-void Students::judge(const PositionKey& key, const Sequences& floor, const PositionRecord& record) {
-  ++answered_;
-  const Places places = record.shown();
-  for (const Place& place : record.rows) {
-    students_[key][place.viewing].first_dated.try_emplace(place.sequence, place.time);
-    // It has expired. That counts below, if it was acknowledged.
-    if (place.frame == kNoPosition) continue;
-    if (place.sequence > students_[key][place.viewing].sent ||
-        place.frame != frame_of(place.viewing, place.sequence) ||
-        std::ranges::count(record.rows, place.viewing, &Place::viewing) != 1) {
-      violations_.push_back(fmt::format("{}: nobody saved frame {}", key.student, place.frame));
-    }
-  }
-  for (const auto& [id, sequence] : floor) {
-    const auto place = std::ranges::find(places, id, &Place::viewing);
-    const std::uint64_t held = place == places.end() ? 0 : place->sequence;
-    if (held >= sequence) continue;
-    if (crowded() && held == 0 &&
-        may_push_out(key, places, students_[key][id].acknowledged_before[sequence]))
-      continue;
-    violations_.push_back(
-        fmt::format("{}: viewing {} has sequence {} after {}", key.student, id, held, sequence));
-  }
 }
 
 void Students::Edge::submit(Time now, Request request, Callback done) {
@@ -142,7 +123,8 @@ void Students::Edge::submit(Time now, Request request, Callback done) {
 }
 
 WallTime Students::Edge::clock(Time now, const PositionKey& /*key*/) const {
-  return (480'000h + clock_ahead + now.time_since_epoch()) / 1us;
+  const Time in_world = students_.world_.now() + (now - host.now());
+  return (480'000h + clock_ahead + in_world.time_since_epoch()) / 1us;
 }
 
 }  // namespace convoy::testing

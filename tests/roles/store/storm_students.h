@@ -8,18 +8,17 @@
 
 #include "base/core/random.h"
 #include "roles/edge/saving/position_writer.h"
-#include "support/world/world.h"
+#include "support/places/place_judge.h"
 
 namespace convoy::testing {
 
-// Students who save through the production PositionWriter, each in a few viewings. Every answer of
-// the store must show each save that had been acknowledged when its call began, or a later one of
-// that viewing. With more viewings than places, the offers may instead be full of later saves.
+// Students who save through the production PositionWriter, each in a few viewings, and each with a
+// judge of their own.
 class Students {
  public:
   // `answer_early` plants a bug: a save is acknowledged though no quorum has answered.
-  Students(Random& random, bool answer_early, std::size_t viewings)
-      : random_(random), answer_early_(answer_early), viewings_(viewings) {}
+  Students(World& world, bool answer_early, std::size_t viewings, bool right_clocks)
+      : world_(world), answer_early_(answer_early), viewings_(viewings), right_clocks_(right_clocks) {}
 
   void add_edge(Host& host, PositionStore& store) { edges_.emplace_back(*this, host, store); }
   // Somebody saves, or a record is read.
@@ -28,11 +27,11 @@ class Students {
   // Returns how many there are.
   std::size_t read_all();
 
-  const std::vector<std::string>& violations() const { return violations_; }
+  std::vector<std::string> violations() const;
   std::size_t answered() const { return answered_; }
   std::size_t unfinished() const { return unfinished_; }
   // Saves that were acknowledged behind the first place.
-  std::size_t kept() const { return kept_; }
+  std::size_t kept() const;
 
  private:
   // The store as one edge sees it.
@@ -43,6 +42,9 @@ class Students {
     void submit(Time now, Request request, Callback done) override;
     void hurry() override { store_.hurry(); }
     WallTime clock(Time now, const PositionKey& key) const override;
+    WallTime least_clock(Time now, const PositionKey& key) const override {
+      return clock(now, key) - clock_ahead / 1us;
+    }
 
     Host& host;
     Duration clock_ahead{};
@@ -51,39 +53,38 @@ class Students {
     Students& students_;
     PositionStore& store_;
   };
-  using Sequences = std::map<std::uint64_t, std::uint64_t>;  // By viewing.
   struct Viewing {
-    std::map<std::uint64_t, Sequences> acknowledged_before;  // Each of its saves was sent.
-    std::map<std::uint64_t, WallTime> first_dated;           // By the first answer that showed it.
     std::uint64_t sent = 0;
     std::uint64_t stamp = 0;
+    Time connected;
     Edge* edge = nullptr;
     std::shared_ptr<PositionWriter> writer;
   };
+  struct Student {
+    explicit Student(const World& world) : judge(world) {}
+    PlaceJudge judge;
+    std::map<std::uint64_t, Viewing> viewings;
+  };
 
-  bool chance(std::size_t one_in) { return random_below(random_, one_in) == 0; }
-  Edge& some_edge() { return edges_[random_below(random_, edges_.size())]; }
-  bool crowded() const { return viewings_ > kMostPlaces; }
-  Frame frame_of(std::uint64_t viewing, std::uint64_t sequence) const;
-  bool may_push_out(const PositionKey& key, const Places& places, const Sequences& earlier);
+  std::size_t below(std::size_t bound) { return random_below(world_.random(), bound); }
+  bool chance(std::size_t one_in) { return below(one_in) == 0; }
+  Edge& some_edge() { return edges_[below(edges_.size())]; }
+  Student& student(const PositionKey& key);
   void connect(const PositionKey& key, std::uint64_t id);
   void save(const PositionKey& key, std::uint64_t id, bool claim);
   void hear(const PositionKey& key, std::uint64_t id, const wire::EdgeMessage& answer);
   void read(const PositionKey& key);
   PositionStore::Callback judged(const PositionKey& key, PositionStore::Callback done);
-  void judge(const PositionKey& key, const Sequences& floor, const PositionRecord& record);
 
-  Random& random_;
+  World& world_;
   bool answer_early_;
   std::size_t viewings_;
+  bool right_clocks_;
   std::deque<Edge> edges_;
-  std::map<PositionKey, std::map<std::uint64_t, Viewing>> students_;
-  std::map<PositionKey, Sequences> acknowledged_;
-  std::vector<std::string> violations_;
+  std::map<PositionKey, Student> students_;
   std::size_t saves_ = 0;
   std::size_t answered_ = 0;
   std::size_t unfinished_ = 0;
-  std::size_t kept_ = 0;
 };
 
 }  // namespace convoy::testing

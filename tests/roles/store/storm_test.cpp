@@ -70,6 +70,10 @@ TEST(Storm, NoSeedLosesAKeptPlace) {
   run_storms(Workload::kPlaces, (setting("STORE_SEEDS", 300) + 1) / 2);
 }
 
+TEST(Storm, NoHungDiskPushesOutTheWrongPlace) {
+  run_storms(Workload::kCrowdedPlaces, (setting("STORE_SEEDS", 300) + 2) / 3);
+}
+
 TEST(Storm, NoStepOfAClockLosesAPlace) {
   run_storms(Workload::kPlacesUnderClockSteps, (setting("STORE_SEEDS", 300) + 2) / 3);
 }

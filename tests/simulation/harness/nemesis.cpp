@@ -220,6 +220,7 @@ void Nemesis::strike_replica() {
     });
   });
   const std::uint64_t choice = random_below(random_, 5);
+  if (choice == 0 && diary_.size() % 2 == 0) return hang_disk(*replica);
   if (choice == 0) {
     note("fill the disk of " + replica->name());
     cluster_.blame(*replica, "full disk");
@@ -238,6 +239,17 @@ void Nemesis::strike_replica() {
   if (choice == 1) replica->disk().contents = old_disks_[replica->name()];
   lost_disks_.insert(replica->name());
   repair_later(*replica);
+}
+
+void Nemesis::hang_disk(StoreNode& replica) {
+  note("hang the disk of " + replica.name());
+  cluster_.blame(replica, "hung disk");
+  replica.disk().hang();
+  later([this, &replica] {
+    note("recover the disk of " + replica.name());
+    replica.disk().recover();
+    cluster_.repair(replica);
+  });
 }
 
 void Nemesis::strike_etcd() {

@@ -57,6 +57,7 @@ class Nemesis {
   void cut_one_way(Node& node);
   void strike_successor();
   void strike_replica();
+  void hang_disk(StoreNode& replica);
   void strike_etcd();
   void drain();
   void cut_power();

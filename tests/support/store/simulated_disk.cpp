@@ -1,5 +1,7 @@
 #include "support/store/simulated_disk.h"
 
+#include <algorithm>
+
 namespace convoy::testing {
 
 using store::Entry;
@@ -8,7 +10,9 @@ using store::KeyRange;
 void SimulatedDisk::lose_power() {
   unsynced_.resize(random_below(random_, unsynced_.size() + 1));
   for (const Write& write : std::exchange(unsynced_, {})) write();
-  syncing_ = false;
+  open_group_.reset();
+  syncing_ = hung_ = false;
+  stuck_ = 0;
   failing_ = damage_noticed_ = false;
   branch_ = 0;
   expiry_ = {};
@@ -79,39 +83,67 @@ void SimulatedDisk::reopen(Saved done) {
 }
 
 void SimulatedDisk::merge(std::string entries, Merged done) {
-  enqueue([this, entries = std::move(entries), done = std::move(done)] {
-    std::optional<std::string> values;
-    if (works()) values.emplace();
-    for (const Entry& entry : store::unpack_trusted(values ? entries : std::string_view())) {
-      if (contents.damage.from <= entry.key && entry.key < contents.damage.to) {
-        damage_noticed_ = true;
-        values.reset();
-        break;
-      }
-      const auto found = contents.entries.find(entry.key);
-      const store::Value held = found == contents.entries.end()
-                                    ? store::kAbsent
-                                    : forgetting().kept(entry.key, found->second);
-      const store::Value sent = forgetting().accepted(entry.key, held, entry.value);
-      const store::Value newest = store::merged(held, forgetting().kept(entry.key, sent));
-      if (newest != held && !works(!full)) {
-        values.reset();
-        break;
-      }
-      if (newest != held) {
-        contents.entries[std::string(entry.key)] = newest;
-        auto& [branch, change] = contents.log[head().offset];
-        branch = head().branch;
-        store::append_entry(change, entry.key, newest);
-        head() = {head().offset + 1, branch_};
-        if (store::is_erasure(entry.key) && forgetting().note_erasure(entry.key, newest)) {
-          sweep_now(store::slot_of(entry.key));
-        }
-      }
-      *values += store::bytes_of(forgetting().shown(entry.key, newest));
-    }
-    return [done, values](Time now) { done(now, values); };
+  if (open_group_) return open_group_->push_back({std::move(entries), std::move(done)});
+  const auto group = std::make_shared<Group>(1, Merge{std::move(entries), std::move(done)});
+  const bool waits = syncing_;
+  enqueue([this, group] {
+    commit(*group);
+    return [group](Time now) {
+      for (const Merge& merge : *group) merge.done(now, merge.values);
+    };
   });
+  if (waits) open_group_ = group;
+}
+
+void SimulatedDisk::commit(Group& group) {
+  if (!works()) return;
+  std::vector<std::vector<Entry>> entries;
+  std::vector<Entry*> items;
+  for (const Merge& merge : group) {
+    for (Entry& entry : entries.emplace_back(store::unpack_trusted(merge.entries)))
+      items.push_back(&entry);
+  }
+  std::ranges::sort(items, {}, [](const Entry* item) {
+    return std::pair(!store::is_erasure(item->key), item->key);
+  });
+  for (auto first = items.begin(); first != items.end();) {
+    const auto end = std::find_if(first, items.end(),
+                                  [&](const Entry* item) { return item->key != (*first)->key; });
+    if (!merge_key({std::exchange(first, end), end})) return;
+  }
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    std::string& values = group[index].values.emplace();
+    for (const Entry& answer : entries[index]) values += store::bytes_of(answer.value);
+  }
+}
+
+// Each item's value gives way to its answer.
+bool SimulatedDisk::merge_key(std::span<Entry* const> items) {
+  const std::string_view key = items.front()->key;
+  if (contents.damage.from <= key && key < contents.damage.to) {
+    damage_noticed_ = true;
+    return false;
+  }
+  const auto found = contents.entries.find(key);
+  const store::Value held =
+      found == contents.entries.end() ? store::kAbsent : forgetting().kept(key, found->second);
+  store::Value newest = held;
+  for (const Entry* item : items) {
+    const store::Value sent = forgetting().accepted(key, newest, item->value);
+    newest = store::merged(newest, forgetting().kept(key, sent));
+  }
+  if (newest != held) {
+    if (!works(!full)) return false;
+    contents.entries[std::string(key)] = newest;
+    auto& [branch, change] = contents.log[head().offset];
+    branch = head().branch;
+    store::append_entry(change, key, newest);
+    head() = {head().offset + 1, branch_};
+    if (store::is_erasure(key) && forgetting().note_erasure(key, newest))
+      sweep_now(store::slot_of(key));
+  }
+  for (Entry* item : items) item->value = forgetting().shown(key, newest);
+  return true;
 }
 
 void SimulatedDisk::set_aside(std::vector<KeyRange> ranges) {
@@ -187,19 +219,33 @@ void SimulatedDisk::forget_changes(std::uint64_t before_offset, Saved done) {
 }
 
 void SimulatedDisk::enqueue(Write write) {
+  open_group_.reset();
   unsynced_.push_back(std::move(write));
   if (!syncing_) schedule_sync();
 }
 
 void SimulatedDisk::schedule_sync() {
   syncing_ = true;
-  host_.post(draw_latency(), [this, count = unsynced_.size()](Time now) {
-    std::vector<std::function<void(Time)>> reports;
-    for (; reports.size() < count; unsynced_.pop_front()) reports.push_back(unsynced_.front()());
-    for (const auto& report : reports) report(now);
-    syncing_ = false;
-    if (!unsynced_.empty()) schedule_sync();
-  });
+  open_group_.reset();
+  host_.post(draw_latency(), [this, count = unsynced_.size()](Time now) { end_sync(now, count); });
+}
+
+void SimulatedDisk::end_sync(Time now, std::size_t count) {
+  if (hung_) {
+    stuck_ = count;
+    return;
+  }
+  std::vector<std::function<void(Time)>> reports;
+  for (; reports.size() < count; unsynced_.pop_front()) reports.push_back(unsynced_.front()());
+  for (const auto& report : reports) report(now);
+  syncing_ = false;
+  if (!unsynced_.empty()) schedule_sync();
+}
+
+void SimulatedDisk::recover() {
+  hung_ = false;
+  if (const std::size_t count = std::exchange(stuck_, 0))
+    host_.post({}, [this, count](Time now) { end_sync(now, count); });
 }
 
 }  // namespace convoy::testing

@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <map>
+#include <memory>
+#include <span>
 
 #include "protocol/positions/disk.h"
 #include "support/world/world.h"
@@ -34,6 +36,9 @@ class SimulatedDisk final : public store::Disk {
   // A sync takes between a quarter of this and all of it.
   Duration latency = 2ms;
 
+  // No sync ends until it recovers or loses power. Scans go on.
+  void hang() { hung_ = true; }
+  void recover();
   // Keeps a random first part of the unsynced writes, and calls nobody back.
   void lose_power();
   // A call has met the damage, and the disk has yet to be reopened.
@@ -67,6 +72,18 @@ class SimulatedDisk final : public store::Disk {
   // Takes effect, and returns the call that reports it.
   using Write = std::function<std::function<void(Time)>()>;
 
+  // Merges that wait for the same sync. As on a real disk, they are one write, sorted by key, in
+  // which erasures come first, and each is told what all of them have led to.
+  struct Merge {
+    std::string entries;
+    Merged done;
+    std::optional<std::string> values;
+  };
+  using Group = std::vector<Merge>;
+
+  void commit(Group& group);
+  bool merge_key(std::span<store::Entry* const> items);
+  void end_sync(Time now, std::size_t count);
   // Says whether a write succeeds. One that fails makes all fail until the disk is reopened.
   bool works(bool has_room = true);
   store::Mark& head();
@@ -80,7 +97,10 @@ class SimulatedDisk final : public store::Disk {
   Host& host_;
   Random& random_;
   std::deque<Write> unsynced_;
+  std::shared_ptr<Group> open_group_;
   bool syncing_ = false;
+  bool hung_ = false;
+  std::size_t stuck_ = 0;  // The writes of the sync that hangs.
   store::Expiry expiry_;
   std::optional<store::Forgetting> forgetting_;
   std::uint64_t branch_ = 0;  // Drawn when it is first needed after a start or a salvage.

@@ -1,0 +1,1 @@
+convoy_library(place_judge convoy_edge convoy_test_support)
