@@ -129,6 +129,12 @@ Time Device::poll(Time now) {
                      : world_.now() - dialled_at_;
   judge_.on_sent(viewing_, save, std::max<Duration>(doubt, 0s));
   plant_bug(save);
+  if (makes_up_numbers && random_below(context_.random, 4) == 0) {
+    const std::uint64_t number = random_below(context_.random, 2) == 0
+                                     ? true_time(world_) + 1h / 1us
+                                     : wire::kLargestInteger;
+    random_below(context_.random, 2) == 0 ? void(save.rank = number) : void(save.stamp = number);
+  }
   if (spdlog::should_log(spdlog::level::debug))
     spdlog::debug("{} {} {} sends {}", true_time(world_), host_.address(), viewing_,
                   wire::encode(save));

@@ -40,6 +40,9 @@ class Device : public LinkHandler, public Actor, private PlayerHost, private Vie
   void show(Frame first, Frame end);
   void save(Frame position);
 
+  // Some of its saves then have a rank or a stamp that no edge gave.
+  bool makes_up_numbers = false;
+
   Host& host() { return host_; }
   bool admitted() const { return viewing_ != 0; }
   bool connected() const { return admitted() && link_ready_; }

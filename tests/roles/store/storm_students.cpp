@@ -96,30 +96,17 @@ void Students::read(const PositionKey& key) {
   });
 }
 
-PositionStore::Callback Students::judged(const PositionKey& key, PositionStore::Callback done) {
-  ++unfinished_;
-  PlaceJudge& judge = student(key).judge;
-  return [this, &judge, asked = judge.on_asking(), done = std::move(done)](
-             Time now, const PositionStore::Result& result) {
-    --unfinished_;
-    if (result.quorum) {
-      ++answered_;
-      judge.on_listing(asked, listing_of(result.record.value_or(PositionRecord())));
-    }
-    done(now, result);
-  };
-}
-
 void Students::Edge::submit(Time now, Request request, Callback done) {
-  const auto* update = request.written ? std::get_if<PlaceUpdate>(&*request.written) : nullptr;
   std::optional<PositionRecord> made_up;
-  if (students_.answer_early_ && update != nullptr) made_up = accepted(std::nullopt, *update);
-  store_.submit(
-      now, request,
-      students_.judged(request.key, [made_up, done = std::move(done)](Time then, Result result) {
-        if (made_up && !result.quorum) result = {.quorum = true, .record = made_up};
-        done(then, result);
-      }));
+  if (students_.answer_early_ && request.written) made_up = std::get<PositionRecord>(*request.written);
+  ++students_.unfinished_;
+  const auto counted = [this, made_up, done = std::move(done)](Time then, Result result) {
+    --students_.unfinished_;
+    students_.answered_ += result.quorum ? 1 : 0;
+    if (made_up && !result.quorum) result = {.quorum = true, .record = made_up};
+    done(then, result);
+  };
+  store_.submit(now, request, students_.student(request.key).judge.watch(request, counted));
 }
 
 WallTime Students::Edge::clock(Time now, const PositionKey& /*key*/) const {

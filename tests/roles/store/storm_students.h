@@ -74,7 +74,6 @@ class Students {
   void save(const PositionKey& key, std::uint64_t id, bool claim);
   void hear(const PositionKey& key, std::uint64_t id, const wire::EdgeMessage& answer);
   void read(const PositionKey& key);
-  PositionStore::Callback judged(const PositionKey& key, PositionStore::Callback done);
 
   World& world_;
   bool answer_early_;

@@ -99,29 +99,40 @@ bool PlaceJudge::descends(const Place& place, Frame ancestor) const {
          });
 }
 
-// A tie is two saves that were on their way together, and whose dates cannot be told apart.
 void PlaceJudge::check_first(Moment asked, const Place& first) {
   if (first.foreign || !right_clocks_) return;
   const Viewing& viewing = viewings_.at(first.viewing);
-  const Place& newest = places_.at(viewing.frames.back());
-  bool tie = false;
-  for (const Lead& lead : leads_) {
-    if (lead.known > asked || lead.viewing == first.viewing) continue;
+  for (Lead& lead : leads_) {
+    if (lead.known > asked || lead.lapsed || lead.viewing == first.viewing) continue;
     const Duration behind = lead.save.played - viewing.sent_play;
     if (behind <= 0s || descends(first, lead.save.frame)) continue;
     if (!lead.was_first) {
-      if (latest_date(newest) < lead.save.played - lead.save.doubt - kClockError)
+      const Time latest = latest_date(places_.at(viewing.frames.back()));
+      if (latest < lead.save.played - lead.save.doubt - kClockError)
         complain(fmt::format("{} is first, and not the later {}", first.frame, lead.save.frame));
       continue;
     }
-    const bool crossed = newest.unanswered_since || newest.answered > lead.save.sent;
-    tie = true;
-    if (!crossed || behind > lead.save.doubt + kClockError) {
+    lead.lapsed = is_tie(viewing, lead);
+    if (!lead.lapsed) {
       return complain(fmt::format("{} is first, though {} was, and played {} ms later", first.frame,
                                   lead.save.frame, behind / 1ms));
     }
+    ++counts_.ties;
   }
-  counts_.ties += tie ? 1 : 0;
+}
+
+// Their writes crossed. Then two presses must be too close for their dates to tell, and a press may
+// overtake a routine save, as it would have if it had come first, but not the one before that.
+bool PlaceJudge::is_tie(const Viewing& first, const Lead& lead) const {
+  const auto crosses = [&](const Write& write) {
+    return write.informed < lead.known && !precedes(write.ended, lead.save.sent);
+  };
+  const auto follows = [&](const Lead& next) {
+    return next.viewing == lead.viewing && next.was_first && next.save.sent > lead.known;
+  };
+  return std::ranges::any_of(first.writes | std::views::values, crosses) &&
+         (lead.save.played - first.sent_play <= lead.save.doubt + kClockError ||
+          (!lead.save.entitled && std::ranges::none_of(leads_, follows)));
 }
 
 void PlaceJudge::check_order(const Offers& offers) {

@@ -6,17 +6,8 @@
 #include <algorithm>
 
 #include "base/core/promises.h"
-#include "roles/edge/saving/saves.h"
 
 namespace convoy::testing {
-
-Listing listing_of(const PositionRecord& record) {
-  Listing listing{.offers = places_for_players(record)};
-  for (const auto& row : record.rows) listing.viewings.push_back(row.viewing);
-  for (const auto& mark : record.marks) listing.viewings.push_back(mark.viewing);
-  for (const auto& run : record.progress.runs) listing.played.push_back({run.first, run.end});
-  return listing;
-}
 
 void PlaceJudge::complain(std::string problem) {
   spdlog::debug("wrong: {}", problem);
@@ -43,7 +34,7 @@ void PlaceJudge::on_sent(Id id, const wire::Save& save, Duration doubt) {
                                                      .sent = ++clock_,
                                                      .played = viewing.played,
                                                      .doubt = doubt,
-                                                     .entitled = save.pressed_ago.has_value(),
+                                                     .entitled = save.claim || save.pressed_ago,
                                                      .runs = save.runs};
   const Frame play = std::min(save.played.value_or(kGlance), kGlance);
   viewing.sent_play = viewing.played;

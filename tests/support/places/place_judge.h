@@ -7,13 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "protocol/positions/played.h"
+#include "protocol/positions/position_store.h"
 #include "protocol/wire/viewer_messages.h"
 #include "support/world/world.h"
-
-namespace convoy {
-struct PositionRecord;
-}
 
 namespace convoy::testing {
 
@@ -23,9 +19,6 @@ struct Listing {
   std::vector<std::uint64_t> viewings;  // Of which anything is stored.
   std::vector<PlayedRun> played;
 };
-
-// The only use that the judge makes of a record.
-Listing listing_of(const PositionRecord& record);
 
 // Holds each listing of one student's lecture against what their devices had sent and heard, by the
 // rules of docs/positions.md and with none of the code that applies them. No fault excuses anything.
@@ -44,9 +37,9 @@ class PlaceJudge {
   void on_sent(Id viewing, const wire::Save& save, Duration doubt);
   void on_answer(Id viewing, const wire::EdgeMessage& answer);
 
-  // A read or write of the store begins, and a quorum answers it.
-  Moment on_asking() { return ++clock_; }
-  void on_listing(Moment asked, const Listing& listing);
+  // Call it as a read or write of the store begins, and give the result to the store. A student who
+  // asked could get any answer that an edge does, so each is judged.
+  PositionStore::Callback watch(const PositionStore::Request& request, PositionStore::Callback done);
 
   // The operator.
   void on_erasure_began();
@@ -68,6 +61,7 @@ class PlaceJudge {
     std::uint64_t refused = 0;    // After an erasure.
     std::uint64_t pushed_out = 0;
     std::uint64_t ties = 0;  // Listings whose first place was right only as a tie.
+    bool capped = false;
   };
   const Counts& counts() const { return counts_; }
 
@@ -109,7 +103,12 @@ class PlaceJudge {
     bool glance = false;  // As it was last offered.
     bool excused = false;
   };
+  struct Write {
+    Moment informed = 0;  // Its edge knew what was stored by then.
+    Moment ended = 0;
+  };
   struct Viewing {
+    std::map<Moment, Write> writes;
     std::map<std::uint64_t, Save> saves;  // By sequence.
     std::vector<Frame> frames;
     Time played;
@@ -130,11 +129,13 @@ class PlaceJudge {
     Save save;
     Moment known = 0;
     bool was_first = false;
+    bool lapsed = false;  // It has lost a tie.
   };
   using Offers = std::vector<const Place*>;
 
   static bool precedes(Moment moment, Moment other) { return moment != 0 && moment < other; }
   void on_stored(Id id, std::uint64_t sequence, bool first);
+  void on_listing(Moment asked, const Listing& listing);
   void note_offers(Moment asked, const Listing& listing);
 
   // listing_checks.cpp
@@ -142,6 +143,7 @@ class PlaceJudge {
   void check_glances(Moment asked, const Listing& listing);
   void check_kept(Moment asked, const Offers& offers);
   void check_first(Moment asked, const Place& first);
+  bool is_tie(const Viewing& first, const Lead& lead) const;
   void check_order(const Offers& offers);
   void check_played(Moment asked, const Listing& listing);
   Frame most_play(Id id) const;
@@ -159,6 +161,7 @@ class PlaceJudge {
 
   const World& world_;
   Moment clock_ = 0;
+  Moment answering_ = 0;  // The call whose answer an edge has in hand.
   std::map<Id, Viewing> viewings_;
   std::map<Frame, Place> places_;
   std::vector<Lead> leads_;

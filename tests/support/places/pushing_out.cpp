@@ -98,7 +98,7 @@ bool PlaceJudge::may_lead(const Place& place, const Offers& four) const {
              return other != &place && other->viewing == lead.viewing &&
                     other->frame >= lead.save.frame;
            };
-           return lead.was_first && std::ranges::any_of(four, is_past) &&
+           return lead.was_first && !lead.lapsed && std::ranges::any_of(four, is_past) &&
                   latest_date(place) < lead.save.played - lead.save.doubt;
          });
 }

@@ -128,10 +128,7 @@ bool SimulatedDisk::merge_key(std::span<Entry* const> items) {
   const store::Value held =
       found == contents.entries.end() ? store::kAbsent : forgetting().kept(key, found->second);
   store::Value newest = held;
-  for (const Entry* item : items) {
-    const store::Value sent = forgetting().accepted(key, newest, item->value);
-    newest = store::merged(newest, forgetting().kept(key, sent));
-  }
+  for (const Entry* item : items) newest = store::merged(newest, forgetting().kept(key, item->value));
   if (newest != held) {
     if (!works(!full)) return false;
     contents.entries[std::string(key)] = newest;
