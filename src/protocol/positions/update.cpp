@@ -32,6 +32,11 @@ LectureProgress play_of(const PlaceUpdate& update, const std::optional<Place>& o
   return play;
 }
 
+bool repeats_pause(const std::optional<Place>& own, const PlaceUpdate& update) {
+  return own && own->paused && update.place.paused && own->frame == update.place.frame &&
+         update.played_after <= own->time;
+}
+
 // The viewing's row after a save that is no earlier than `own`.
 Place moved(const std::optional<Place>& own, const PlaceUpdate& update, WallTime written) {
   Place row = update.place;
@@ -40,7 +45,7 @@ Place moved(const std::optional<Place>& own, const PlaceUpdate& update, WallTime
   if (!own) return row;
   if (own->sequence == row.sequence && own->frame != kNoPosition) row.frame = own->frame;
   const bool stays = own->frame == row.frame;
-  row.time = stays && own->paused && row.paused ? own->time : std::max(row.time, own->time);
+  row.time = repeats_pause(own, update) ? own->time : std::max(row.time, own->time);
   row.pushed_out = stays && own->pushed_out;
   row = joined(*own, row);
   row.day = 0;
@@ -150,7 +155,7 @@ class Decision {
     if (!source->is_visible()) return nullptr;
     source->left = source->sequence + 1;
     source->written = written_;
-    row.time = std::max(row.time, source->time + 1);
+    if (!source->restored) row.time = std::max(row.time, source->time + 1);
     // So that no two rows hide each other.
     if (own_) row.since = row.sequence;
     return source;
@@ -161,19 +166,19 @@ class Decision {
   void date(Place& row, bool is_first) const {
     const WallTime stated = update_.place.time;
     const WallTime earliest = stated - std::min<WallTime>(stated, update_.held_up / 1us);
-    const bool repeats_pause = own_ && own_->paused && row.paused && own_->frame == row.frame;
-    if (!is_first && earliest < stated && !repeats_pause) row.time = std::max(earliest, row.rank);
+    const bool is_dated = repeats_pause(own_, update_);
+    if (!is_first && earliest < stated && !is_dated) row.time = std::max(earliest, row.rank);
     row.time = std::max(row.time, record_.generation + 1);
     for (const Place& other : record_.rows) {
-      if (other.viewing != row.viewing &&
-          (is_playing() || (!repeats_pause && other.clock != 0 && other.clock < earliest)))
+      if (other.viewing != row.viewing && !other.restored &&
+          (is_playing() || (!is_dated && other.clock != 0 && other.clock < earliest)))
         row.time = std::max(row.time, other.time + 1);
     }
   }
 
   // As a date, the rank stays above what a disk from before a loss of data may bring.
   void lead(Place& row, const std::optional<Place>& first) const {
-    const WallTime since = first ? first->time + 1 : 1;
+    const WallTime since = first && !first->restored ? first->time + 1 : 1;
     row.time = std::max({row.time, update_.place.time, since});
     const WallTime played = std::max(update_.played_after, update_.was_first);
     row.rank = std::max(row.rank, played != 0 ? std::clamp(played, since, row.time) : row.time);
@@ -277,7 +282,7 @@ bool gives_way(const PlaceUpdate& update, const PositionRecord& record) {
   return first && !first->paused && !first->restored &&
          first->generation > std::max(update.pressed_by, record.generation) &&
          first->generation <= first->clock && first->clock <= now &&
-         now - first->clock < 2 * promise::kSaveInterval / 1us;
+         first->clock + 2 * promise::kSaveInterval / 1us > now;
 }
 
 }  // namespace convoy

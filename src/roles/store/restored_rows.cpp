@@ -32,10 +32,13 @@ void make_harmless(PositionRecord& backed_up, const PositionRecord& held, Backup
   backed_up.for_each_generation([&](WallTime& generation) {
     generation = std::max(held.generation, own ? std::min(generation, now) : 0);
   });
+  const PlaceRows ranked = backed_up.rows;
   for (Place& row : backed_up.rows) {
     row.restored = row.restored || !own;
     row.migrated = row.migrated && keeps_name;
     if (own) continue;
+    // Only the order of its ranks holds here.
+    row.rank = std::ranges::count_if(ranked, [&](const Place& other) { return other.rank < row.rank; });
     // This store's cap never saw it, and what that store saw hides no later save in this one.
     row.written = std::max(row.written, held.floor);
     const std::optional<Place> live = held.row_of(row.viewing);
@@ -70,7 +73,7 @@ void choose_first(PositionRecord& both, const PositionRecord& held,
   if (both.shown().front().viewing == leader->viewing) return;
   const std::uint64_t top = std::ranges::max_element(both.rows, {}, &Place::rank)->rank;
   std::ranges::find(both.rows, leader->viewing, &Place::viewing)->rank =
-      std::max(top + 1, leader->time);
+      std::max(top + 1, leader->restored ? 0 : leader->time);
 }
 
 // Only a first place that the store lacks shows that it has lost any. Otherwise the backup's may be
