@@ -41,7 +41,7 @@ PlaceUpdate Ledger::save(std::uint64_t index, std::uint32_t sequence, WallTime t
                     .sequence = sequence,
                     .frame = from + kFramesPerSave,
                     .time = time,
-                    .generation = time},
+                    .clock = time},
           .runs = PlayedRuns{{from, from + kFramesPerSave}},
           .cut = {1, {0, kFrames}}};
 }

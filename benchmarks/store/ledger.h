@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "protocol/positions/position_store.h"
+#include "protocol/positions/update.h"
 
 namespace convoy::store_load {
 

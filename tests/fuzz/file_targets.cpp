@@ -10,6 +10,7 @@
 #include "fuzz/target.h"
 #include "protocol/positions/entry.h"
 #include "protocol/positions/old_formats.h"
+#include "protocol/positions/update.h"
 #include "tools/load/audience.h"
 
 // Parsers of files. Each may refuse its input with an exception.
@@ -59,11 +60,9 @@ void backup(std::string_view input) try {
        store::unpack_entries(input).value_or(std::vector<store::Entry>{})) {
     store::decode_key(entry.key);
     // As a replica takes what it is sent, and an edge reads the result.
-    const std::optional<PlaceUpdate> update = store::decode_update(entry.value);
-    const auto record = update ? accepted(held, *update) : store::decode_value(entry.value);
-    held = merged(held, record.value_or(PositionRecord()));
+    held = merged(held, store::decode_value(entry.value).value_or(PositionRecord()));
     held.shown();
-    held.watched({.frames = {0, 1000}});
+    held = accepted(held, {.place = {1, 1, 1}, .from = 0, .cut = {.frames = {0, 1000}}}).value_or(held);
     invariant(store::parse_value(store::bytes_of(store::encode_value(held))).has_value(),
               "what a replica stores can be read");
   }

@@ -42,11 +42,8 @@ class PlaceListsTest : public ::testing::Test, private PositionStore {
   }
   void submit(Time /*now*/, Request request, Callback done) override {
     ++(request.written ? writes : reads);
-    if (request.written && request.key.lecture != 2) {
-      const auto* update = std::get_if<PlaceUpdate>(&*request.written);
-      record = update != nullptr ? accepted(record, *update).value_or(record)
-                                 : merged(record, std::get<PositionRecord>(*request.written));
-    }
+    if (request.written && request.key.lecture != 2)
+      record = merged(record, std::get<PositionRecord>(*request.written));
     asked_.emplace_back(request.key.lecture, std::move(done));
   }
   WallTime clock(Time then, const PositionKey& /*key*/) const override {
@@ -121,7 +118,7 @@ TEST_F(PlaceListsTest, ASaveWithNoQuorumSaysSo) {
 }
 
 TEST_F(PlaceListsTest, ALectureThatATrimHasMadeWatchedStaysSoWhenThatIsUndone) {
-  record = {.rows = {{.viewing = 7, .frame = 85'000}}, .progress = {.runs = {{0, 85'000}}}};
+  record = {.rows = {{.viewing = 7, .frame = 85'000}}, .progress = {{.runs = {{0, 85'000}}}}};
   const LectureCut untrimmed{0, {0, 200'000}};
   ASSERT_FALSE(record.watched(untrimmed));
   for (int look = 0; look < 2; ++look) EXPECT_EQ(first_place()["watched"], true);

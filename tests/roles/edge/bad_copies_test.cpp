@@ -101,7 +101,7 @@ TEST_F(BadCopies, APageOfAReplacedRecordingLeavesTheProgressOfTheNewOneAlone) {
   const PositionRecord record = store.records.at({"ana", 0}).value();
   EXPECT_EQ(record.shown().size(), 2);
   EXPECT_TRUE(record.watched({2, {0, kSyntheticFrames}}));
-  EXPECT_EQ(record.progress.runs, (PlayedRuns{{0, 81'000}}));
+  EXPECT_EQ(record.played(2), (PlayedRuns{{0, 81'000}}));
 }
 
 TEST_F(BadCopies, TheDoorTellsUnreadableUnreleasedAndReplacedLecturesApart) {

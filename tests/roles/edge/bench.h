@@ -16,15 +16,14 @@ namespace convoy::testing {
 
 // As one replica does.
 inline void merge_into(std::optional<PositionRecord>& held, const store::Written& written) {
-  const auto* update = std::get_if<PlaceUpdate>(&written);
-  const auto record =
-      update != nullptr ? accepted(held, *update) : std::get<PositionRecord>(written);
-  if (record) held = merged(held.value_or(*record), *record);
+  held = merged(held.value_or(PositionRecord()), std::get<PositionRecord>(written));
 }
 
+// That of the save which it was written for.
 inline std::optional<Frame> frame_in(const store::Written& written) {
-  const auto* update = std::get_if<PlaceUpdate>(&written);
-  return update != nullptr ? update->place.frame : std::get<PositionRecord>(written).place();
+  const PlaceRows& rows = std::get<PositionRecord>(written).rows;
+  const auto latest = std::ranges::max_element(rows, {}, &Place::clock);
+  return latest == rows.end() ? std::nullopt : std::optional(latest->frame);
 }
 
 class FakeStore : public PositionStore {

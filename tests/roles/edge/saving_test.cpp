@@ -1025,9 +1025,8 @@ TEST_F(Saving, ASaveIsNotLostToAViewingThatContinuedWithoutSeeingIt) {
   std::optional<PositionRecord> lagging = store.records.at(kAna);
   save(client, 200);
   EXPECT_EQ(client.told<wire::Saved>().back().position, 200U);
-  merge_into(lagging,
-             PlaceUpdate{.place = {77, 1, 125, store.clock(world.now(), kAna)}, .from = 100});
-  merge_into(store.records[kAna], lagging.value());
+  const PlaceUpdate other{.place = {77, 1, 125, store.clock(world.now(), kAna)}, .from = 100};
+  merge_into(store.records[kAna], accepted(lagging.value(), other).value());
   EXPECT_THAT(places(), ElementsAre(125, 200));
 }
 

@@ -89,6 +89,13 @@ StoreCluster::Result StoreCluster::write(const PositionKey& key, const store::Wr
   return answer;
 }
 
+StoreCluster::Result StoreCluster::write(const PositionKey& key, PlaceUpdate update) {
+  update.place.clock = update.place.time;
+  Result result = read(key);
+  const auto written = accepted(result.record.value_or(PositionRecord()), update);
+  return result.quorum && written ? write(key, *written) : result;
+}
+
 std::size_t StoreCluster::write_many(std::size_t count, std::uint64_t sequence) {
   std::size_t acknowledged = 0;
   await([&](Time now) {

@@ -28,7 +28,7 @@ PositionRecord saved_at(WallTime generation, Frame position, std::uint64_t seque
 
 // It holds no place.
 PositionRecord left_at(WallTime generation) {
-  return {.marks = {
+  return {.rows = {
               {.viewing = 1, .frame = kNoPosition, .time = generation, .generation = generation}}};
 }
 
@@ -76,7 +76,7 @@ TEST_F(Erasure, AnExportListsOneStudentsRecordsAndAnErasureLeavesNone) {
 }
 
 TEST_F(Erasure, AnExportAlsoShowsWhatWasPlayedAndThePlacesThatAreNotOffered) {
-  store.write(kAda, PositionRecord{.progress = {.runs = {{0, 900}}, .watched = true}});
+  store.write(kAda, PositionRecord{.progress = {{.runs = {{0, 900, 50}}, .watched = 50}}});
   store.play(2000);
   const json lecture = store.exported()["positions"][0];
   EXPECT_EQ(lecture["not_offered"],

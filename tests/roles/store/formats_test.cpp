@@ -46,8 +46,7 @@ TEST(Formats, ValuesMergeToTheSameInAnyOrder) {
         record.rows.push_back({viewing, number(), static_cast<Frame>(number()), number(),
                                static_cast<std::uint32_t>(number()), number()});
       }
-      if (random_below(random, 2) == 0)
-        record.marks.push_back({viewing, static_cast<Frame>(number()), number()});
+      if (!record.rows.empty()) record.rows.back().left = number();
     }
     record.erased = number();
     record.day = random_below(random, 3);
@@ -182,7 +181,7 @@ TEST_F(BackupFile, EveryCutAndEveryChangedByteIsRefused) {
     EXPECT_THROW(open(changed), std::runtime_error) << i;
   }
   EXPECT_THROW(open(content + content), std::runtime_error);
-  EXPECT_THAT([&] { open("convoy-positions-backup 5\n"); },
+  EXPECT_THAT([&] { open("convoy-positions-backup 6\n"); },
               ThrowsMessage<std::runtime_error>(HasSubstr("this version cannot read")));
 }
 

@@ -6,8 +6,8 @@ namespace convoy::testing {
 namespace {
 
 auto version_of(const PositionRecord& record) {
-  const Place* first = record.first();
-  return std::pair(first == nullptr ? 0 : first->rank, first == nullptr ? 0 : first->sequence);
+  const Place first = record.first().value_or(Place());
+  return std::pair(first.rank, first.sequence);
 }
 
 }  // namespace

@@ -247,7 +247,7 @@ TEST_P(OldData, AFolderTakesNoPositionAndKeepsItsFormatUntilThatIsRaised) {
   ASSERT_TRUE(raise());
   for (Slot slot = 0; slot < kSlots; ++slot) disk->sweep(slot, [](Time, bool) {});
   ASSERT_TRUE(save(before.state));
-  EXPECT_EQ(stored_format(), "convoy-positions-4");
+  EXPECT_EQ(stored_format(), "convoy-positions-5");
   EXPECT_EQ(count_obsolete(), 0);
   const auto after = open(data);
   EXPECT_FALSE(after.awaits_format);

@@ -113,7 +113,7 @@ class OperatedStore : public StoreCluster {
     const PositionRecord known = read(key).record.value_or(PositionRecord());
     const WallTime time = client.agreed_epoch(client_host.now(), key, clock());
     // Its ticket gives it the erasure's generation, and a stamp after the first place's time.
-    const Place* first = known.first();
+    const std::optional<Place> first = known.first();
     const Result result = write(
         key, PlaceUpdate{.place = {.viewing = frame,
                                    .sequence = 1,
@@ -121,7 +121,7 @@ class OperatedStore : public StoreCluster {
                                    .time = time,
                                    .client = browser,
                                    .generation = std::max(time, known.generation)},
-                         .played_after = std::max(time, first == nullptr ? 1 : first->time + 1),
+                         .played_after = std::max(time, first ? first->time + 1 : 1),
                          .claim = true,
                          .from = continues ? known.place() : std::nullopt});
     EXPECT_TRUE(result.quorum);

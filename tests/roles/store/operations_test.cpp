@@ -42,7 +42,7 @@ class Operations : public ::testing::Test {
 };
 
 TEST_F(Operations, RecordsWithNoPlaceAndFactsGoThroughMoves) {
-  const PositionRecord watched{.progress = {.watched = true}};
+  const PositionRecord watched{.progress = {{.watched = 0}}};
   cluster.write(key(kKeys), watched);
   for (std::size_t i = 1; i < 9; ++i) cluster.write(key(kKeys + i), Fact{{{i, i}}});
   ASSERT_TRUE(add_shard(StoreCluster::shard(1)).success);

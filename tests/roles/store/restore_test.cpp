@@ -876,7 +876,7 @@ TEST(Restoring, BringsBackWhatWasPlayedButNotFromBeforeAnErasure) {
   for (const char* student : {"ada", "bob"}) watch(store, {student, 7}, {500, 950});
   store.restore(backup);
   EXPECT_TRUE(store.read({"bob", 7}).record.value().watched(cut));
-  EXPECT_EQ(store.read(kAda).record.value().progress.runs, (PlayedRuns{{500, 950}}));
+  EXPECT_EQ(store.read(kAda).record.value().played(0), (PlayedRuns{{500, 950}}));
 }
 
 TEST(Restoring, AStudentWhoIsErasedWhileItRunsStaysErased) {

@@ -1,5 +1,7 @@
 #include <rocksdb/db.h>
 
+#include <numeric>
+
 #include "roles/store/rocks_disk_fixture.h"
 
 namespace convoy::store {
@@ -23,14 +25,17 @@ TEST_F(RocksDiskTest, AMergeAtLeisureNeedsNoCompanyAndKeepsItsTurn) {
 }
 
 // As when a disk has hung.
-TEST_F(RocksDiskTest, OneStudentsQueuedSavesKeepTheirOrder) {
-  std::string entries;
+TEST_F(RocksDiskTest, OneStudentsQueuedSavesGiveOneResultInAnyOrder) {
+  std::vector<std::string> saves;
+  PositionRecord quorum;
   for (Frame frame = 1; frame <= 100; ++frame) {
-    const PlaceUpdate save{.place = {frame, 1, frame, frame}, .claim = true, .from = frame - 1};
-    entries += entry(1, encode_value(save)) + entry(frame + 1, kAbsent);
+    quorum = accepted(quorum, {.place = {frame, 1, frame, frame}, .claim = true, .from = frame - 1}).value();
+    saves.push_back(entry(1, encode_value(quorum)) + entry(frame + 1, kAbsent));
   }
-  ASSERT_TRUE(merge(entries));
-  EXPECT_EQ(read(1).value().shown().size(), 1);
+  std::ranges::shuffle(saves, Random(1));
+  ASSERT_TRUE(merge(std::accumulate(saves.begin(), saves.end(), std::string())));
+  EXPECT_EQ(read(1), quorum);
+  EXPECT_EQ(quorum.shown().size(), 1);
 }
 
 TEST_F(RocksDiskTest, AgreesWithAMapThroughMergesDiscardsAndRestarts) {
