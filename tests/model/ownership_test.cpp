@@ -62,6 +62,7 @@ class Race {
     for (const Address& address : kReplicas) {
       replicas_.emplace_back(world_, address, std::vector(1, growing_ ? kFirstThree : kReplicas));
       replicas_.back().clock_runs = true;
+      replicas_.back().today = kTimeAtWorldZero / 24h;
       replicas_.back().clock = kTimeAtWorldZero / 1us;
     }
     for (const char* name : {"e0", "e1", "e2"}) {

@@ -16,21 +16,21 @@ constexpr Duration kUnnoticedWait = promise::kRecovery;
 
 }  // namespace
 
-void PlaceJudge::check_erased(Moment asked, const Listing& listing) {
+void PlaceJudge::check_erased(const Listing& listing) {
   for (const Id id : listing.viewings) {
-    if (precedes(viewings_[id].erased, asked))
+    if (precedes(viewings_[id].erased, asked_))
       complain(fmt::format("viewing {} is stored after an erasure, with no press", id));
   }
   const auto is_foreign = [this](const auto& offer) { return places_.at(offer.frame).foreign; };
-  if (precedes(erased_, asked) && std::ranges::any_of(listing.offers, is_foreign))
+  if (precedes(erased_, asked_) && std::ranges::any_of(listing.offers, is_foreign))
     complain("a restore has undone an erasure");
 }
 
-void PlaceJudge::check_glances(Moment asked, const Listing& listing) {
+void PlaceJudge::check_glances(const Listing& listing) {
   for (const wire::KeptPlace& offer : listing.offers) {
     const Place& place = places_.at(offer.frame);
     const Moment real = viewings_[offer.viewing].real;
-    if (offer.glance && (place.foreign || place.least_play >= kGlance || precedes(real, asked)))
+    if (offer.glance && (place.foreign || place.least_play >= kGlance || precedes(real, asked_)))
       complain(fmt::format("the place at {} is taken for a glance", offer.frame));
     if (!offer.glance && !place.foreign && real == 0 && most_play(offer.viewing) < kGlance)
       complain(fmt::format("the glance at {} is taken for more", offer.frame));
@@ -57,15 +57,15 @@ Frame PlaceJudge::most_play_at(Frame source, Id heir) const {
   return most_play(place.viewing);
 }
 
-void PlaceJudge::check_kept(Moment asked, const Offers& offers) {
+void PlaceJudge::check_kept(const Offers& offers) {
   for (const Place* offer : offers) {
-    if (precedes(offer->replaced, asked))
+    if (precedes(offer->replaced, asked_))
       complain(fmt::format("the replaced place at {} is back", offer->frame));
   }
   for (const auto& [id, viewing] : viewings_) {
     const auto latest_first = viewing.frames | std::views::reverse;
     const auto floor = std::ranges::find_if(
-        latest_first, [&](Frame frame) { return precedes(places_.at(frame).stored, asked); });
+        latest_first, [&](Frame frame) { return precedes(places_.at(frame).stored, asked_); });
     if (floor == latest_first.end()) continue;
     if (const auto offer = std::ranges::find(offers, id, &Place::viewing); offer != offers.end()) {
       if ((*offer)->frame < *floor)
@@ -99,25 +99,25 @@ bool PlaceJudge::descends(const Place& place, Frame ancestor) const {
          });
 }
 
-void PlaceJudge::check_first(Moment asked, const Place& first) {
+void PlaceJudge::check_first(const Place& first) {
   if (first.foreign || !right_clocks_) return;
   const Viewing& viewing = viewings_.at(first.viewing);
   for (Lead& lead : leads_) {
-    if (lead.known > asked || lead.lapsed || lead.viewing == first.viewing) continue;
+    if (lead.lapsed || lead.viewing == first.viewing) continue;
     const Duration behind = lead.save.played - viewing.sent_play;
     if (behind <= 0s || descends(first, lead.save.frame)) continue;
     if (!lead.was_first) {
       const Time latest = latest_date(places_.at(viewing.frames.back()));
-      if (latest < lead.save.played - lead.save.doubt - kClockError)
+      if (lead.known < asked_ && latest < lead.save.played - lead.save.doubt - kClockError)
         complain(fmt::format("{} is first, and not the later {}", first.frame, lead.save.frame));
       continue;
     }
     lead.lapsed = is_tie(viewing, lead);
-    if (!lead.lapsed) {
+    if (!lead.lapsed && lead.known < asked_) {
       return complain(fmt::format("{} is first, though {} was, and played {} ms later", first.frame,
                                   lead.save.frame, behind / 1ms));
     }
-    ++counts_.ties;
+    counts_.ties += lead.lapsed ? 1 : 0;
   }
 }
 
@@ -158,15 +158,15 @@ bool PlaceJudge::is_older(const Place& place, const Place& other) const {
   if (place.foreign || other.foreign) return !other.foreign;
   if (right_clocks_)
     return latest_date(place) < other.first.played - other.first.doubt - kClockError;
-  return !other.paused && !place.unanswered_since && place.answered < other.first.sent;
+  return !other.first.paused && precedes(other.answered, asked_) && !place.unanswered_since && place.answered < other.first.sent;
 }
 
-void PlaceJudge::check_played(Moment asked, const Listing& listing) {
+void PlaceJudge::check_played(const Listing& listing) {
   for (const auto& [run, stored] : played_) {
     const auto holds = [&run = run](const PlayedRun& kept) {
       return kept.first <= run.first && run.end <= kept.end;
     };
-    if (stored < asked && std::ranges::none_of(listing.played, holds))
+    if (stored < asked_ && std::ranges::none_of(listing.played, holds))
       complain(fmt::format("the play from frame {} is lost", run.first));
   }
 }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/core/promises.h"
 
@@ -33,7 +34,9 @@ void PlaceJudge::on_sent(Id id, const wire::Save& save, Duration doubt) {
   const Save& sent = viewing.saves[save.sequence] = {.frame = save.position,
                                                      .sent = ++clock_,
                                                      .played = viewing.played,
-                                                     .doubt = doubt,
+                                                     .pressed = viewing.pressed_at,
+.doubt = doubt,
+.paused = save.paused_ago.has_value(),
                                                      .entitled = save.claim || save.pressed_ago,
                                                      .runs = save.runs};
   const Frame play = std::min(save.played.value_or(kGlance), kGlance);
@@ -48,8 +51,7 @@ void PlaceJudge::on_sent(Id id, const wire::Save& save, Duration doubt) {
              .browser = save.client,
              .from = save.from,
              .least_play = play,
-             .first = sent,
-             .paused = save.paused_ago.has_value()};
+             .first = sent};
     viewing.frames.push_back(save.position);
     if (const auto source = save.from ? places_.find(*save.from) : places_.end();
         source != places_.end() && source->second.viewing != id && !erasing_) {
@@ -105,10 +107,22 @@ void PlaceJudge::on_stored(Id id, std::uint64_t sequence, bool first) {
   for (std::size_t index = 0; index + 1 < save.runs.size() && !(may_refuse_ && overtaken);
        index += 2)
     played_.try_emplace({save.runs[index], save.runs[index + 1]}, now);
-  if (first || (save.entitled && !overtaken)) leads_.push_back({id, save, now, first});
+  if (first || (save.entitled && !overtaken && !was_overtaken(id, save))) leads_.push_back({id, save, now, first});
   if (!first) return;
   if (last_first_ != 0 && last_first_ != id) ++counts_.takeovers;
   last_first_ = id;
+}
+
+// Of two that play, the one that was pressed later goes first, whichever saves first.
+bool PlaceJudge::was_overtaken(Id id, const Save& claim) const {
+  for (const auto& [other_id, other] : viewings_) {
+    if (other_id == id || claim.paused) continue;
+    for (const Save& save : other.saves | std::views::values | std::views::reverse) {
+      if (!save.paused && save.pressed > claim.pressed - claim.doubt) return true;
+      if (precedes(places_.at(save.frame).settled, claim.sent)) break;
+    }
+  }
+  return false;
 }
 
 // A press that is still to be answered is dated by its save, which may be that long on the way.
@@ -143,6 +157,7 @@ void PlaceJudge::on_foreign_restore(const std::vector<Frame>& frames) {
 }
 
 void PlaceJudge::on_listing(Moment asked, const Listing& listing) {
+  asked_ = asked;
   Offers offers;
   for (const wire::KeptPlace& offer : listing.offers) {
     const auto place = places_.find(offer.frame);
@@ -156,24 +171,24 @@ void PlaceJudge::on_listing(Moment asked, const Listing& listing) {
   if (std::ssize(offers) > kPlaces + 1 ||
       std::ranges::count(offers, false, &Place::glance) > kPlaces)
     complain("too many places are offered");
-  check_erased(asked, listing);
+  check_erased(listing);
   if (erasing_ || asked < erased_) return;
-  check_glances(asked, listing);
-  check_kept(asked, offers);
-  if (!offers.empty()) check_first(asked, *offers.front());
+  check_glances(listing);
+  check_kept(offers);
+  if (!offers.empty()) check_first(*offers.front());
   check_order(offers);
-  check_played(asked, listing);
-  note_offers(asked, listing);
+  check_played(listing);
+  note_offers(listing);
 }
 
 // What one listing has shown is as durable as what was acknowledged.
-void PlaceJudge::note_offers(Moment asked, const Listing& listing) {
+void PlaceJudge::note_offers(const Listing& listing) {
   const Moment now = ++clock_;
   for (const wire::KeptPlace& offer : listing.offers) {
     Place& place = places_.at(offer.frame);
     Viewing& viewing = viewings_[place.viewing];
-    place.shown = std::max(place.shown, asked);
-    if (place.gone < asked) place.gone = 0;
+    place.shown = std::max(place.shown, asked_);
+    if (place.gone < asked_) place.gone = 0;
     if (place.foreign) continue;
     if (place.gone == 0) place.excused = false;
     if (place.stored == 0) place.stored = now;
@@ -189,7 +204,7 @@ void PlaceJudge::note_offers(Moment asked, const Listing& listing) {
   }
   for (auto& [frame, place] : places_) {
     const Moment known = place.foreign ? place.shown : place.settled;
-    if (place.gone == 0 && precedes(known, asked) && place.shown < asked) place.gone = now;
+    if (place.gone == 0 && precedes(known, asked_) && place.shown < asked_) place.gone = now;
   }
 }
 

@@ -73,7 +73,9 @@ class PlaceJudge {
     Frame frame = 0;
     Moment sent = 0;
     Time played;  // When the viewing last had.
+    Time pressed;
     Duration doubt{};
+    bool paused = false;
     bool entitled = false;  // Nothing was stored since its press.
     std::vector<Frame> runs;
   };
@@ -87,7 +89,6 @@ class PlaceJudge {
     Frame least_play = 0;  // With the places from which it continued.
 
     Save first;
-    bool paused = false;
     Time played;                // As of its latest save.
     std::uint64_t renewal = 0;  // The sequence of its latest resend after more play, if any.
     std::uint64_t sequence = 0;
@@ -135,17 +136,18 @@ class PlaceJudge {
 
   static bool precedes(Moment moment, Moment other) { return moment != 0 && moment < other; }
   void on_stored(Id id, std::uint64_t sequence, bool first);
+  bool was_overtaken(Id id, const Save& claim) const;
   void on_listing(Moment asked, const Listing& listing);
-  void note_offers(Moment asked, const Listing& listing);
+  void note_offers(const Listing& listing);
 
   // listing_checks.cpp
-  void check_erased(Moment asked, const Listing& listing);
-  void check_glances(Moment asked, const Listing& listing);
-  void check_kept(Moment asked, const Offers& offers);
-  void check_first(Moment asked, const Place& first);
+  void check_erased(const Listing& listing);
+  void check_glances(const Listing& listing);
+  void check_kept(const Offers& offers);
+  void check_first(const Place& first);
   bool is_tie(const Viewing& first, const Lead& lead) const;
   void check_order(const Offers& offers);
-  void check_played(Moment asked, const Listing& listing);
+  void check_played(const Listing& listing);
   Frame most_play(Id id) const;
   Frame most_play_at(Frame source, Id heir) const;
   bool descends(const Place& place, Frame ancestor) const;
@@ -161,6 +163,7 @@ class PlaceJudge {
 
   const World& world_;
   Moment clock_ = 0;
+  Moment asked_ = 0;  // For the listing in hand.
   Moment answering_ = 0;  // The call whose answer an edge has in hand.
   std::map<Id, Viewing> viewings_;
   std::map<Frame, Place> places_;

@@ -7,7 +7,7 @@
 namespace convoy::testing {
 
 bool PlaceJudge::is_pushed_out(const Place& place, const Offers& offers) const {
-  const bool real = place.least_play >= kGlance || viewings_.at(place.viewing).real != 0;
+  const bool real = place.least_play >= kGlance || precedes(viewings_.at(place.viewing).real, asked_);
   const Offers rivals = rivals_of(place, offers);
   // Places become fewer only when a viewing that has one continues from another's.
   const auto joins_two = [this](const Place* rival) {

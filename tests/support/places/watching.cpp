@@ -34,8 +34,8 @@ std::string describe(const PositionRecord& record) {
     text += fmt::format(" {}{}", place.frame, place.glance ? "g" : "");
   if (!spdlog::should_log(spdlog::level::trace)) return text;
   for (const Place& row : record.rows) {
-    text += fmt::format("\n    {} at {}: sequence {}, time {}, rank {}, play {}+{}{}{}", row.viewing,
-                        row.frame, row.sequence, row.time, row.rank, row.played, row.inherited,
+    text += fmt::format("\n    {} at {}: browser {}, sequence {}, time {}, rank {}, play {}+{}{}{}", row.viewing,
+                        row.frame, row.client, row.sequence, row.time, row.rank, row.played, row.inherited,
                         row.is_left() ? ", left" : "", row.pushed_out ? ", out" : "");
   }
   return text;
