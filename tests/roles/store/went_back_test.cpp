@@ -170,21 +170,15 @@ TEST_F(WentBack, ItGivesWayToASaveMadeSince) {
   EXPECT_THAT(places(), ElementsAre(70, 50'125));
 }
 
-TEST_F(WentBack, ItDoesSoThoughEveryClockIsNowSlowIfItReturnsNoRank) {
-  slow_by = 1h;
-  second.rank = 0;
-  ASSERT_TRUE(save(first, 70));
-  EXPECT_FALSE(save(second, 50'125));
-  EXPECT_THAT(places(), ElementsAre(70, 50'125));
-}
-
-// journal/bugs/old-rank-beats-slow-clocks.md
-TEST_F(WentBack, KnownBugItsRankBeatsASaveMadeSinceUnderSlowClocks) {
-  slow_by = 1h;
-  ASSERT_TRUE(save(first, 70));
-  save(second, 50'125);
-  EXPECT_THAT(places(), ::testing::UnorderedElementsAre(70, 50'125));
-  EXPECT_EQ(store.place(), 50'125) << "it is mended";
+TEST(WentBackUnderSlowClocks, ItGivesWayToASaveMadeSinceWhetherOrNotItReturnsItsRank) {
+  for (const bool returns_rank : {false, true}) {
+    TwoTabs tabs;
+    tabs.slow_by = 1h;
+    if (!returns_rank) tabs.second.rank = 0;
+    ASSERT_TRUE(tabs.save(tabs.first, 70));
+    EXPECT_FALSE(tabs.save(tabs.second, 50'125)) << returns_rank;
+    EXPECT_THAT(tabs.places(), ElementsAre(70, 50'125)) << returns_rank;
+  }
 }
 
 TEST(WentBackToAnEarlierRelease, TheOnlyDeviceSavesOnOverItsSave) {

@@ -1,0 +1,98 @@
+// Three replicas each get some of the writes that edges have decided, from views that differ.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/core/random.h"
+#include "protocol/positions/entry.h"
+#include "protocol/positions/update.h"
+
+namespace convoy::store {
+namespace {
+
+using Replicas = std::array<PositionRecord, 3>;
+
+PlaceUpdate any_save(Random& random, WallTime now, std::uint64_t viewings) {
+  const auto below = [&](std::uint64_t bound) { return random_below(random, bound); };
+  const auto frame = [&] { return static_cast<Frame>(below(6)); };
+  const WallTime clock = now + below(30);
+  PlaceUpdate save{.place = {.viewing = 1 + below(viewings),
+                             .sequence = now / 10 + below(3),
+                             .frame = frame(),
+                             .time = clock - below(9),
+                             .client = frame(),
+                             .generation = clock - below(now),
+                             .played = static_cast<std::uint16_t>(below(3) * kGlanceFrames / 2),
+                             .paused = below(2) == 0,
+                             .clock = clock},
+                   .played_after = below(2) * clock,
+                   .runs = PlayedRuns{{frame(), frame() + 5}},
+                   .cut = {frame() % 2, {0, 10}}};
+  if (below(2) == 0) save.from = frame();
+  return save;
+}
+
+Replicas diverged(Random& random, bool reach_the_cap) {
+  Replicas replicas;
+  const std::uint64_t writes = reach_the_cap ? 5 * kMostRows : 1 + random_below(random, 20);
+  for (WallTime now = 10; now <= 10 * writes; now += 10) {
+    const PositionRecord read = replicas.at(random_below(random, replicas.size()));
+    const PlaceUpdate save = any_save(random, now, reach_the_cap ? writes : 6);
+    PositionRecord write = accepted(read, save).value_or(PositionRecord());
+    if (random_below(random, 3) == 0) write = own_change(read.row_of(save.place.viewing), true, save);
+    if (random_below(random, writes) == 0) write = erasure_at(now / 2);
+    for (PositionRecord& replica : replicas) {
+      if (random_below(random, 2) == 0) replica = convoy::merged(replica, write);
+    }
+  }
+  return replicas;
+}
+
+// A merge that kept nothing would agree with itself too.
+void expect_nothing_lost(const PositionRecord& part, const PositionRecord& all) {
+  for (const Place& row : part.rows) {
+    if (row.generation < all.generation || row.written < all.floor) continue;
+    const Place kept = all.row_of(row.viewing).value_or(Place());
+    EXPECT_GE(kept.sequence, row.sequence);
+    EXPECT_GE(kept.left, row.left);
+    EXPECT_GE(kept.all_played(), row.all_played());
+  }
+  for (const LectureProgress& progress : part.progress) {
+    for (const PlayedRun& run : progress.runs) {
+      if (run.generation < all.generation) continue;
+      EXPECT_EQ(frames_within(all.played(progress.recording), run), run.end - run.first);
+    }
+  }
+}
+
+TEST(Merging, AnyThreeReplicasAgreeInEveryOrderGroupingAndRepetition) {
+  int capped = 0;
+  int erased = 0;
+  for (std::uint32_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const Replicas replicas = diverged(random, /*reach_the_cap=*/seed % 100 == 0);
+    std::array<Value, 3> values;
+    std::ranges::transform(replicas, values.begin(), encode_value);
+    std::ranges::sort(values);
+    const auto& [a, b, c] = values;
+    const Value all = merged(merged(a, b), c);
+    do {
+      EXPECT_EQ(merged(merged(a, b), c), all);
+      EXPECT_EQ(merged(a, merged(b, c)), all);
+      EXPECT_EQ(merged(merged(a, b), merged(c, a)), all);
+      EXPECT_EQ(merged(all, a), all);
+    } while (std::ranges::next_permutation(values).found);
+    const PositionRecord record = decode_value(all).value();
+    for (const PositionRecord& replica : replicas) expect_nothing_lost(replica, record);
+    capped += record.floor != 0 ? 1 : 0;
+    erased += record.generation != 0 ? 1 : 0;
+  }
+  EXPECT_GE(capped, 5);
+  EXPECT_GE(erased, 200);
+}
+
+}  // namespace
+}  // namespace convoy::store
