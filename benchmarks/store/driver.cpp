@@ -103,7 +103,8 @@ void Driver::issue(Time now, Time due, std::uint64_t index, bool write) {
   using enum PositionStore::Urgency;
   const auto urgency = plan_.mode == Mode::kWrite ? kRoutine : kPrompt;
   if (write) {
-    const PositionRecord save = own_change({}, false, Ledger::save(index, floor, store::epoch_now()));
+    const PositionRecord save =
+        own_change({}, false, Ledger::save(index, floor, store::epoch_now()));
     return client_.submit(now, {ledger_.key(index), save, urgency}, done);
   }
   client_.read(now, ledger_.key(index), now + 300ms, done);

@@ -26,19 +26,22 @@ PositionRecord record_after(Random& random, int viewings, std::uint32_t browser)
     const auto end =
         static_cast<Frame>(first + 1 + random_below(random, kLectureFrames / viewings));
     const WallTime pressed = time - random_below(random, 1h / 1us);
-    record = accepted(record.value_or(PositionRecord()), {.place = {.viewing = random_below(random, std::uint64_t{1} << 53),
-                                         .sequence = 1 + (end - first) / 125,
-                                         .frame = end,
-                                         .time = time,
-                                         .client = browser,
-                                         .generation = pressed, .clock = time},
-                               .played_after = pressed + random_below(random, 1s / 1us),
-                               .claim = true,
-                               .from = from,
-                               .runs = PlayedRuns{{first, end}},
-                               .cut = {browser % 7 + 1, {0, kLectureFrames}}});
+    record = accepted(record.value_or(PositionRecord()),
+                      {.place = {.viewing = random_below(random, std::uint64_t{1} << 53),
+                                 .sequence = 1 + (end - first) / 125,
+                                 .frame = end,
+                                 .time = time,
+                                 .client = browser,
+                                 .generation = pressed,
+                                 .clock = time},
+                       .played_after = pressed + random_below(random, 1s / 1us),
+                       .claim = true,
+                       .from = from,
+                       .runs = PlayedRuns{{first, end}},
+                       .cut = {browser % 7 + 1, {0, kLectureFrames}}});
   }
-  return decode_value(dated(encode_value(record.value_or(PositionRecord())), day_of_epoch(time))).value_or(PositionRecord());
+  return decode_value(dated(encode_value(record.value_or(PositionRecord())), day_of_epoch(time)))
+      .value_or(PositionRecord());
 }
 
 void require(const rocksdb::Status& status) {

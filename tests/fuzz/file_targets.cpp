@@ -62,7 +62,8 @@ void backup(std::string_view input) try {
     // As a replica takes what it is sent, and an edge reads the result.
     held = merged(held, store::decode_value(entry.value).value_or(PositionRecord()));
     held.shown();
-    held = accepted(held, {.place = {1, 1, 1}, .from = 0, .cut = {.frames = {0, 1000}}}).value_or(held);
+    held = accepted(held, {.place = {1, 1, 1}, .from = 0, .cut = {.frames = {0, 1000}}})
+               .value_or(held);
     invariant(store::parse_value(store::bytes_of(store::encode_value(held))).has_value(),
               "what a replica stores can be read");
   }

@@ -43,7 +43,8 @@ const LostStore& lost_store(std::uint32_t history) {
 }  // namespace
 
 // The ledger is lost with the store in half of the histories.
-Office::Office(World& world, std::vector<Address> replicas, PlaceJudge& judge, std::uint32_t history)
+Office::Office(World& world, std::vector<Address> replicas, PlaceJudge& judge,
+               std::uint32_t history)
     : world_(world),
       host_(world.host("office")),
       replicas_(std::move(replicas)),

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "support/places/place_judge.h"
 #include "roles/store/ledger.h"
 #include "roles/store/session.h"
+#include "support/places/place_judge.h"
 #include "support/world/world.h"
 
 namespace convoy::testing {

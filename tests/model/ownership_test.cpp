@@ -27,8 +27,8 @@ const std::vector<Address> kFirstThree{"r0", "r1", "r2"};
 struct Conditions {
   bool store_fails = true;
   bool one_lags = false;  // One replica at a time hangs, freezes or is down, for many steps.
-  bool grows = false;       // From three replicas to five, during the race.
-  bool operated = false;    // With erasures, backups and restores.
+  bool grows = false;     // From three replicas to five, during the race.
+  bool operated = false;  // With erasures, backups and restores.
   bool clocks_step = false;
   bool made_up_numbers = false;
   bool long_lived = false;  // With enough viewings to reach the cap.
@@ -414,7 +414,8 @@ class Ownership : public ::testing::Test {
         totals.erasures, totals.restores, totals.pushed_out, totals.capped, totals.growths,
         totals.ties);
     EXPECT_TRUE(totals.problems.empty())
-        << fmt::format("{}\n", fmt::join(totals.problems, "\n")) << "replay with CONVOY_MODEL_FIRST_SEED, CONVOY_MODEL_SEEDS=1 and SPDLOG_LEVEL=debug";
+        << fmt::format("{}\n", fmt::join(totals.problems, "\n"))
+        << "replay with CONVOY_MODEL_FIRST_SEED, CONVOY_MODEL_SEEDS=1 and SPDLOG_LEVEL=debug";
     // A rule that always gave way would lose nothing either.
     EXPECT_GE(totals.takeovers, seeds / 2);
     EXPECT_GE(totals.kept, seeds / 2);
@@ -429,9 +430,7 @@ TEST_F(Ownership, GoesOnlyToADeviceThatPlaysAndALoneOneGetsIt) {
   run_races({.store_fails = false});
 }
 
-TEST_F(Ownership, NoOutageLosesRevivesOrMisordersAPlace) {
-  run_races({});
-}
+TEST_F(Ownership, NoOutageLosesRevivesOrMisordersAPlace) { run_races({}); }
 
 TEST_F(Ownership, OneReplicaThatLagsChangesNoAnswer) {
   run_races({.store_fails = false, .one_lags = true});
@@ -463,16 +462,16 @@ TEST_F(Ownership, TheCapTakesOnlyWhatIsDeadAndKeepsItSo) {
 
 TEST_F(Ownership, EachPlantedBugIsCaught) {
   const std::pair<Bug, const char*> symptoms[] = {{Bug::kReplaceAnotherPlace, "is lost after"},
-      {Bug::kCountNoPlay, "is taken for a glance"},
-      {Bug::kCountTooMuchPlay, "is taken for more"},
-      {Bug::kForgetTheSource, "is taken for a glance"},
-      {Bug::kForgetTheBrowser, "is lost after"},
-      {Bug::kLeadByArrival, "is first, though"},
-      {Bug::kLeadByArrival, "is listed above"},
-      {Bug::kNeverLead, "is first, and not"},
-      {Bug::kReviveOnARetry, "is back"},
-      {Bug::kKeepNoRuns, "the play from"},
-      {Bug::kIgnoreErasures, "after an erasure"}};
+                                                  {Bug::kCountNoPlay, "is taken for a glance"},
+                                                  {Bug::kCountTooMuchPlay, "is taken for more"},
+                                                  {Bug::kForgetTheSource, "is taken for a glance"},
+                                                  {Bug::kForgetTheBrowser, "is lost after"},
+                                                  {Bug::kLeadByArrival, "is first, though"},
+                                                  {Bug::kLeadByArrival, "is listed above"},
+                                                  {Bug::kNeverLead, "is first, and not"},
+                                                  {Bug::kReviveOnARetry, "is back"},
+                                                  {Bug::kKeepNoRuns, "the play from"},
+                                                  {Bug::kIgnoreErasures, "after an erasure"}};
   for (const auto& [bug, symptom] : symptoms) {
     const auto has_symptom = ::testing::Contains(::testing::HasSubstr(symptom));
     const Conditions conditions{

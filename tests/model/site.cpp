@@ -5,10 +5,7 @@
 namespace convoy::testing {
 
 Site::Site(World& world, const Address& address, std::vector<Address> replicas, PlaceJudge& judge)
-    : host(world.host(address)),
-      world_(world),
-      replicas_(std::move(replicas)),
-      judge_(judge) {}
+    : host(world.host(address)), world_(world), replicas_(std::move(replicas)), judge_(judge) {}
 
 void Site::restart(std::uint32_t seed) {
   host.kill();

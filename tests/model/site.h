@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "base/core/synthetic_library.h"
-#include "support/places/place_judge.h"
 #include "roles/edge/bench.h"
 #include "roles/store/store_client.h"
+#include "support/places/place_judge.h"
 #include "support/world/world.h"
 
 namespace convoy::testing {

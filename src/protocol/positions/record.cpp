@@ -133,7 +133,7 @@ PlayedRuns PositionRecord::played(std::uint32_t recording) const {
 }
 
 WallTime PositionRecord::latest() const {
-  WallTime time = std::max({generation, erased, floor, origin.generation});
+  WallTime time = std::max({generation, erased, floor, claimed, origin.generation});
   for (const Place& row : rows) time = std::max({time, row.time, row.generation, row.written});
   for (const LectureProgress& part : progress) {
     for (const PlayedRun& run : part.runs) time = std::max(time, run.generation);
@@ -143,7 +143,7 @@ WallTime PositionRecord::latest() const {
 }
 
 bool PositionRecord::empty() const {
-  return rows.empty() && progress.empty() && !old_places && floor == 0;
+  return rows.empty() && progress.empty() && !old_places && floor == 0 && claimed == 0;
 }
 
 bool PositionRecord::is_in_order() const {
@@ -154,7 +154,7 @@ bool PositionRecord::is_in_order() const {
       if (covers(*next, *copy)) return false;
     }
   }
-  return (floor == 0 || floor > generation) &&
+  return (floor == 0 || floor > generation) && (claimed == 0 || claimed > generation) &&
          (!old_places || old_places->generation >= generation) &&
          std::ranges::adjacent_find(progress, std::greater_equal(), &LectureProgress::recording) ==
              progress.end() &&
@@ -171,11 +171,13 @@ PositionRecord merged(const PositionRecord& one, const PositionRecord& other) {
   PositionRecord both{.generation = std::max(one.generation, other.generation),
                       .erased = std::max(one.erased, other.erased),
                       .floor = std::max(one.floor, other.floor),
+                      .claimed = std::max(one.claimed, other.claimed),
                       .origin = std::max(one.origin, other.origin),
                       .old_places = std::max(one.old_places, other.old_places),
                       .day = std::max(one.day, other.day),
                       .redated = std::max(one.redated, other.redated)};
   if (both.floor <= both.generation) both.floor = 0;  // The erasure removes all that it would.
+  if (both.claimed <= both.generation) both.claimed = 0;
   if (both.old_places && both.old_places->generation < both.generation) both.old_places.reset();
   add_rows(both, one, other);
   for (const PositionRecord* side : {&one, &other}) {

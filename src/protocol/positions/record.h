@@ -113,9 +113,10 @@ struct PositionRecord {
   // has several copies, as one may yet be removed and the other not. So read them by `places`.
   PlaceRows rows;
   boost::container::small_vector<LectureProgress, 1> progress;  // By rising recording, likewise.
-  WallTime generation = 0;  // Of the student's latest erasure. Nothing earlier is kept.
-  WallTime erased = 0;      // When that was made.
-  WallTime floor = 0;       // No row that was written earlier is kept.
+  WallTime generation = 0;    // Of the student's latest erasure. Nothing earlier is kept.
+  WallTime erased = 0;        // When that was made.
+  WallTime floor = 0;         // No row that was written earlier is kept.
+  std::uint64_t claimed = 0;  // The highest rank that a viewing has said it is about to take.
   ListName origin;
   std::optional<OldPlaces> old_places;
   Day day = 0;      // Of the last write, or 0. It orders nothing.

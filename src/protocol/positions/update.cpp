@@ -101,7 +101,7 @@ class Decision {
     if (!own && record_.floor != 0 && update_.stored_before) row.inherited = kGlanceFrames;
     const bool asks = update_.from == row.frame;
     if (!repeats && (overtakes || asks)) row.since = own ? row.sequence : 0;
-    if (overtakes || asks || (repeats && is_playing())) row.pushed_out = false;
+    if (overtakes || asks) row.pushed_out = false;
     if (asks && !own) row.left = 0;
 
     if (row.is_visible()) {
@@ -109,6 +109,7 @@ class Decision {
       const bool leads = overtakes || (!is_first && first->restored) ||
                          (source != nullptr && source->viewing == first->viewing);
       date(row, leads || is_first);
+      if (repeats && is_playing() && row.time > own->time) row.pushed_out = false;
       if (leads) lead(row, first);
       if (is_first) stay_first(row, *own, repeats);
     }
@@ -149,7 +150,9 @@ class Decision {
         source = &other;
     }
     // A place that has moved on since is not found, and what it had played is unknown.
-    if (source == nullptr && !own_ && update_.from) row.inherited = kGlanceFrames;
+    const bool begins =
+        !own_ || (own_->frame != update_.from && own_->clock < update_.place.generation);
+    if (source == nullptr && update_.from && begins) row.inherited = kGlanceFrames;
     if (source == nullptr) return nullptr;
     row.inherited = std::max(row.inherited, source->all_played());
     if (!source->is_visible()) return nullptr;
@@ -168,10 +171,11 @@ class Decision {
     const WallTime earliest = stated - std::min<WallTime>(stated, update_.held_up / 1us);
     const bool is_dated = repeats_pause(own_, update_);
     if (!is_first && earliest < stated && !is_dated) row.time = std::max(earliest, row.rank);
-    row.time = std::max(row.time, record_.generation + 1);
     for (const Place& other : record_.rows) {
-      if (other.viewing != row.viewing && !other.restored &&
-          (is_playing() || (!is_dated && other.clock != 0 && other.clock < earliest)))
+      const bool came_since = update_.place.clock < other.clock && other.clock <= update_.now;
+      const bool follows =
+          is_playing() ? !came_since : !is_dated && other.clock != 0 && other.clock < earliest;
+      if (follows && other.viewing != row.viewing && !other.restored)
         row.time = std::max(row.time, other.time + 1);
     }
   }
@@ -180,18 +184,26 @@ class Decision {
   void lead(Place& row, const std::optional<Place>& first) const {
     const WallTime since = first && !first->restored ? first->time + 1 : 1;
     row.time = std::max({row.time, update_.place.time, since});
-    const WallTime played = std::max(update_.played_after, update_.was_first);
-    row.rank = std::max(row.rank, played != 0 ? std::clamp(played, since, row.time) : row.time);
+    const WallTime played = update_.played_after != 0 ? update_.played_after + update_.doubt / 1us
+                            : update_.was_first != 0  ? update_.was_first
+                                                      : row.time;
+    row.rank = std::max(row.rank, std::clamp(played, since, row.time));
     for (const Place& other : record_.rows) {
       if (other.viewing != row.viewing) row.rank = std::max(row.rank, other.rank + 1);
     }
   }
 
   // Whoever overtakes it has seen the save that a quorum holds, and takes a rank above its time.
-  // So that time is a safe rank, which a claim that failed and turns up later does not beat.
+  // So that time is a safe rank.
   void stay_first(Place& row, const Place& own, bool repeats) const {
-    const WallTime pressed = repeats && update_.claim ? row.time : update_.played_after;
-    row.rank = std::max({row.rank, own.time, std::min(pressed, row.time)});
+    row.rank = std::max({row.rank, own.time, std::min(update_.played_after, row.time)});
+    if (!repeats || !update_.claim) return;
+    // The last first place may have saved once more, and will take that time as its rank.
+    for (const Place& other : record_.rows) {
+      if (other.viewing != row.viewing && !other.restored)
+        row.rank = std::max(row.rank, other.time + 1);
+    }
+    row.time = std::max(row.time, row.rank);
   }
 
   void add_play(WallTime generation) {
@@ -238,6 +250,16 @@ std::optional<PositionRecord> accepted(const PositionRecord& read, const PlaceUp
   return Decision(read, update).take();
 }
 
+std::optional<PositionRecord> announcement(const PositionRecord& next, const PositionRecord& read) {
+  const std::optional<Place> was = read.first();
+  if (!was || was->paused || was->restored) return std::nullopt;
+  const std::optional<Place> first = next.first();
+  if (!first || first->viewing == was->viewing ||
+      first->rank <= std::max(read.claimed, read.generation))
+    return std::nullopt;
+  return PositionRecord{.claimed = first->rank};
+}
+
 // A cap removes only what is older than most of the rows that its read showed, and any later answer
 // shows those too.
 bool holds(const PositionRecord& answer, const PlaceUpdate& update) {
@@ -262,25 +284,25 @@ bool changes_offers(const PositionRecord& next, const PositionRecord& answer) {
 }
 
 bool improves(const PositionRecord& next, const PositionRecord& answer, const PlaceUpdate& update) {
-  if (next.progress != answer.progress) return true;
-  const std::optional<Place> first = answer.first();
-  if (!first || first->viewing != update.place.viewing) return false;
-  // A disk from before a loss could beat its rank, or a save that crossed its claim.
-  const Place& own = *first;
-  WallTime rival = update.intact_since;
+  const Place own = answer.row_of(update.place.viewing).value_or(Place());
+  const Place better = next.row_of(own.viewing).value_or(own);
+  if (next.progress != answer.progress || better.time != own.time) return true;
+  // Its rank could lose to a disk from before a loss, to a claim that has failed, or to a save that
+  // has crossed its own claim.
+  WallTime rival = std::max(update.intact_since, answer.claimed);
   for (const Place& other : answer.rows) {
     if (update.claim && other.viewing != own.viewing) rival = std::max(rival, other.time + 1);
   }
-  return own.rank < rival && next.row_of(own.viewing).value_or(own).rank > own.rank;
+  return own.rank < rival && better.rank > own.rank;
 }
 
 bool gives_way(const PlaceUpdate& update, const PositionRecord& record) {
   if (!update.claim || update.pressed_by == 0) return false;
   const std::optional<Place> first = record.first();
-  const WallTime now = update.place.clock;
+  const WallTime now = std::max(update.now, update.place.clock);
   // A row's generation is the date of its latest press, or that of an erasure.
   return first && !first->paused && !first->restored &&
-         first->generation > std::max(update.pressed_by, record.generation) &&
+         first->generation > std::max(update.pressed_by + update.doubt / 1us, record.generation) &&
          first->generation <= first->clock && first->clock <= now &&
          first->clock + 2 * promise::kSaveInterval / 1us > now;
 }

@@ -23,10 +23,12 @@ struct PlaceUpdate {
   std::optional<PlayedRuns> runs;  // Nothing if the player does not tell.
   LectureCut cut;
   Duration held_up{};          // On its way, as far as its stamp shows.
+  Duration doubt{};            // Other edges' clocks may be so far behind.
   WallTime pressed_by = 0;     // The latest that its press can have been, if it tells of one.
   bool stored_before = false;  // The viewing has had a row.
   WallTime was_first = 0;      // The time of its latest save, if that was acknowledged as first.
   WallTime intact_since = 0;   // The store has lost nothing since, if that is known.
+  WallTime now = 0;            // When the quorum answered.
 };
 
 // The write for a save that needs no other row. `known` is the viewing's row as last heard of, and
@@ -37,6 +39,10 @@ PositionRecord own_change(const std::optional<Place>& known, bool was_first,
 // The write for any save, given what a quorum has just held. Nothing if the student has been erased
 // since the viewing's press.
 std::optional<PositionRecord> accepted(const PositionRecord& read, const PlaceUpdate& update);
+
+// What must be written before `next`, if that takes the lead from a device which may be playing.
+// That one then raises its rank with its next save, so the claim cannot fail and turn up later.
+std::optional<PositionRecord> announcement(const PositionRecord& next, const PositionRecord& read);
 
 // Whether a quorum's answer shows that the save is stored, where no cap that is under way takes it.
 bool holds(const PositionRecord& answer, const PlaceUpdate& update);

@@ -18,6 +18,7 @@ constexpr unsigned char kHasOrigin = 2;
 constexpr unsigned char kHasOldPlaces = 4;
 constexpr unsigned char kIsRedated = 8;
 constexpr unsigned char kHasFloor = 16;
+constexpr unsigned char kIsClaimed = 32;
 // A row's.
 constexpr unsigned char kRestored = 1;
 constexpr unsigned char kMigrated = 2;
@@ -76,13 +77,15 @@ void optional_fields(auto& io, auto& record, unsigned char flags) {
   }
   if ((flags & kIsRedated) != 0) io(record.redated);
   if ((flags & kHasFloor) != 0) io(record.floor);
+  if ((flags & kIsClaimed) != 0) io(record.claimed);
 }
 
 unsigned char flags_of(const PositionRecord& record) {
   return flag_if(record.generation != 0 || record.erased != 0, kHasErasure) |
          flag_if(record.origin != ListName(), kHasOrigin) |
          flag_if(record.old_places.has_value(), kHasOldPlaces) |
-         flag_if(record.redated != 0, kIsRedated) | flag_if(record.floor != 0, kHasFloor);
+         flag_if(record.redated != 0, kIsRedated) | flag_if(record.floor != 0, kHasFloor) |
+         flag_if(record.claimed != 0, kIsClaimed);
 }
 
 unsigned char flags_of(const Place& row) {

@@ -27,7 +27,7 @@ void make_harmless(PositionRecord& backed_up, const PositionRecord& held, Backup
   const bool keeps_name = names_compare(held, backed_up, source);
   if (!keeps_name) backed_up.origin = {};
   backed_up.rows = backed_up.places();
-  backed_up.floor = 0;
+  backed_up.floor = backed_up.claimed = 0;
   // What is this store's own must outlive the earlier erasures on an old disk, too.
   backed_up.for_each_generation([&](WallTime& generation) {
     generation = std::max(held.generation, own ? std::min(generation, now) : 0);
@@ -38,7 +38,8 @@ void make_harmless(PositionRecord& backed_up, const PositionRecord& held, Backup
     row.migrated = row.migrated && keeps_name;
     if (own) continue;
     // Only the order of its ranks holds here.
-    row.rank = std::ranges::count_if(ranked, [&](const Place& other) { return other.rank < row.rank; });
+    row.rank =
+        std::ranges::count_if(ranked, [&](const Place& other) { return other.rank < row.rank; });
     // This store's cap never saw it, and what that store saw hides no later save in this one.
     row.written = std::max(row.written, held.floor);
     const std::optional<Place> live = held.row_of(row.viewing);
@@ -153,7 +154,7 @@ void remove_rows(PositionRecord& record, const std::function<bool(const Place&)>
   record.rows = std::move(kept);
   record.progress = play.progress;
   record.old_places = play.old_places;
-  record.floor = 0;
+  record.floor = record.claimed = 0;
 }
 
 }  // namespace convoy::store

@@ -988,16 +988,19 @@ TEST_F(Saving, ADiskFromBeforeALossNeverBeatsASaveMadeSince) {
 TEST_F(Saving, ASlowSaveIsAnsweredAndLeavesTheNewRankToTheNext) {
   Client& tab = watch_and_save(100);
   const auto rank = [&] { return store.records.at(kAna).value().first()->rank; };
-  const std::uint64_t before = rank();
+  const int& operations = store.operations[kAna];
+  const int before = operations;
+  const WallTime lost = store.clock(world.now(), kAna);
   store.intact_since = world.now();
   store.latency = 900ms;
   save(tab, 200);
   world.run_for(2s);
   EXPECT_EQ(tab.told<wire::Saved>().back().position, 200U);
-  EXPECT_EQ(rank(), before);
+  EXPECT_EQ(operations, before + 1);
+  EXPECT_LT(rank(), lost);
   store.latency = 5ms;
   save(tab, 300);
-  EXPECT_GT(rank(), before);
+  EXPECT_GE(rank(), lost);
 }
 
 TEST_F(Saving, NoEpochThatAPlayerMakesUpLocksTheStudentOut) {
@@ -1030,19 +1033,89 @@ TEST_F(Saving, ASaveIsNotLostToAViewingThatContinuedWithoutSeeingIt) {
   EXPECT_THAT(places(), ElementsAre(125, 200));
 }
 
-TEST_F(Saving, EverySaveCostsOneWrite) {
-  const int& operations = store.operations[{"ana", 7}];
+TEST_F(Saving, ARoutineSaveCostsOneWriteAndAnyOtherReadsFirst) {
+  int& operations = store.operations[kAna];
+  const auto cost = [&] { return std::exchange(operations, 0); };
   Client& client = watch_and_save(100);
-  EXPECT_EQ(operations, 1);
+  EXPECT_EQ(cost(), 2);
   save(client, 200);
-  EXPECT_EQ(operations, 2);
-  save(reconnect(client), 300);
-  EXPECT_EQ(operations, 3);
-  for (const std::uint32_t browser : {1, 2, 3, 4}) reload(1000 * browser, browser);
-  EXPECT_EQ(operations, 7) << "over another place, and pushing one out";
-  reload(4025, 4);
-  EXPECT_EQ(operations, 8) << "replacing one";
-  EXPECT_THAT(places(), ElementsAre(4050, 3025, 2025, 1025));
+  EXPECT_EQ(cost(), 1);
+  Client& moved = reconnect(client);
+  save(moved, 300);
+  EXPECT_EQ(cost(), 2);
+  send(moved, {.position = 350, .paused_ago = 0s});
+  EXPECT_EQ(cost(), 1) << "a pause";
+  reload(350, 1);
+  EXPECT_EQ(cost(), 2) << "replacing a place";
+  reload(2000, 2);
+  EXPECT_EQ(cost(), 3) << "overtaking a device that may be playing";
+  for (const Frame position : {400, 500}) save(moved, position);
+  EXPECT_EQ(cost(), 2) << "behind another";
+  EXPECT_THAT(places(), ElementsAre(2025, 500, 375));
+}
+
+TEST_F(Saving, AVictimsSaveIsOneWrite) {
+  Client& client = watch_and_save(100);
+  wire::Play play{.lecture = 7, .frame = 200, .reason = wire::PlayReason::kRecover};
+  play.viewing = id_of(client);
+  play.save = {.sequence = 9, .position = 200, .played = 100, .runs = {100, 200}};
+  store.operations.clear();
+  const Client& victim = connect(play, "ana");
+  world.run_for(200ms);
+  EXPECT_EQ(victim.told<wire::Saved>().size(), 1U);
+  EXPECT_EQ(store.operations[kAna], 1);
+}
+
+TEST_F(Saving, OfTwoThatStartInOneOutageAndPlayOnTheLaterPressGoesFirst) {
+  for (const bool earlier_saves_first : {false, true}) {
+    std::array<std::pair<Client*, Time>, 2> tabs;
+    for (auto& [tab, pressed] : tabs) std::tie(pressed, tab) = std::pair(world.now(), &watch(0));
+    world.run_for(5s);
+    for (const std::size_t index : {earlier_saves_first ? 0 : 1, earlier_saves_first ? 1 : 0}) {
+      const auto [tab, pressed] = tabs.at(index);
+      const Duration age = world.now() - pressed;
+      send(*tab, {.position = index == 0 ? 100U : 900U,
+                  .claim = true,
+                  .pressed_ago = age,
+                  .stamp = tab->told<wire::Admitted>().at(0).clock,
+                  .stamp_ago = age - 10ms});
+      EXPECT_THAT(tab->told<wire::Ticket>(), ElementsAre());
+    }
+    EXPECT_THAT(places(), ElementsAre(900, 100)) << earlier_saves_first;
+    store.records.clear();
+  }
+}
+
+TEST_F(Saving, APauseThatWasHeldUpIsListedByWhenItWasMade) {
+  Client& laptop = watch_and_save(100);
+  for (const Frame position : {2000, 3000}) watch_and_save(position);
+  send(laptop, {.position = 125,
+                .paused_ago = 0s,
+                .stamp = laptop.told<wire::Admitted>().at(0).clock,
+                .stamp_ago = 1s});
+  EXPECT_THAT(places(), ElementsAre(3000, 2000, 125));
+}
+
+TEST_F(Saving, AStepOfTheClocksMakesNoSaveSeemHeldUp) {
+  const Time began = world.now();
+  Client& laptop = watch_and_save(100);
+  store.started += 48h;
+  for (const Frame position : {2000, 3000}) watch_and_save(position);
+  store.operations.clear();
+  send(laptop, {.position = 125,
+                .stamp = laptop.told<wire::Admitted>().at(0).clock,
+                .stamp_ago = world.now() - began});
+  EXPECT_THAT(places(), ElementsAre(3000, 125, 2000));
+  EXPECT_EQ(store.operations[kAna], 1);
+}
+
+// So that an erasure which the store has lost, and which a restore writes again, spares it.
+TEST_F(Saving, AStartIsThePressOfAPlayerThatDatesNone) {
+  const PositionRecord lost = erasure_at(store.clock(world.now(), kAna));
+  world.run_for(1s);
+  watch_and_save(100);
+  merge_into(store.records[kAna], lost);
+  EXPECT_THAT(places(), ElementsAre(100));
 }
 
 TEST_F(Saving, AFirstSaveWithNoQuorumIsRefusedInTime) {

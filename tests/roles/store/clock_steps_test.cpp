@@ -179,7 +179,7 @@ TEST_F(ClockSteps, ThePlaceThatWasSavedFirstIsPushedOutThoughAClockWasFast) {
   store.play(2000);
   store.set_clock(right);
   for (const Frame frame : {3000, 4000}) store.play(frame, kAda, /*continues=*/false);
-  store.write(kAda, PlaceUpdate{{2000, 2, 2500, store.clock()}});
+  store.save(kAda, PlaceUpdate{{2000, 2, 2500, store.clock()}});
   for (const Frame frame : {5000, 6000}) store.play(frame, kAda, /*continues=*/false);
   EXPECT_THAT(store.places(), ElementsAre(6000, 5000, 2500, 4000));
 }

@@ -89,7 +89,7 @@ StoreCluster::Result StoreCluster::write(const PositionKey& key, const store::Wr
   return answer;
 }
 
-StoreCluster::Result StoreCluster::write(const PositionKey& key, PlaceUpdate update) {
+StoreCluster::Result StoreCluster::save(const PositionKey& key, PlaceUpdate update) {
   update.place.clock = update.place.time;
   Result result = read(key);
   const auto written = accepted(result.record.value_or(PositionRecord()), update);

@@ -37,7 +37,7 @@ class StoreCluster {
   Result read(const PositionKey& key);
   Result write(const PositionKey& key, const store::Written& written);
   // As an edge does, whose clock shows the save's time.
-  Result write(const PositionKey& key, PlaceUpdate update);
+  Result save(const PositionKey& key, PlaceUpdate update);
   // Writes or reads key(i) and record(i) for i below `count`, in one turn. Returns how many were
   // acknowledged, or found.
   std::size_t write_many(std::size_t count, std::uint64_t sequence = 1);

@@ -28,8 +28,8 @@ PositionRecord saved_at(WallTime generation, Frame position, std::uint64_t seque
 
 // It holds no place.
 PositionRecord left_at(WallTime generation) {
-  return {.rows = {
-              {.viewing = 1, .frame = kNoPosition, .time = generation, .generation = generation}}};
+  return {
+      .rows = {{.viewing = 1, .frame = kNoPosition, .time = generation, .generation = generation}}};
 }
 
 class Store : public testing::OperatedStore {
@@ -124,7 +124,7 @@ TEST_F(Erasure, HerSaveIsAnsweredWhileOneOfTheTwoThatAnswerHasNotHeardOfIt) {
   for (const char* other : {"operator", "a0", "b0"}) store.world.cut(other, "c0");
   store.erase();
   store.node("a0").stop();
-  const auto result = store.write({"ada", 99}, PlaceUpdate{{1, 2, 300}});
+  const auto result = store.save({"ada", 99}, PlaceUpdate{{1, 2, 300}});
   EXPECT_TRUE(result.quorum);
   EXPECT_EQ(result.place(), std::nullopt);
 }
@@ -161,7 +161,7 @@ TEST_F(Erasure, HoldsWhileOneOfTheTwoThatAnswerHasNotHeardOfIt) {
 TEST_F(Erasure, AViewingThatPlaysOnStoresNothingAndANewOneDoes) {
   store.erase();
   const auto answer =
-      store.write(kAda, PlaceUpdate{{1050, 2, 1125}}).record.value_or(PositionRecord());
+      store.save(kAda, PlaceUpdate{{1050, 2, 1125}}).record.value_or(PositionRecord());
   EXPECT_EQ(answer.place(), std::nullopt);
   EXPECT_GT(answer.erased, 50);
   store.write({"ada", 10}, left_at(1));

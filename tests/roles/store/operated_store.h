@@ -114,16 +114,16 @@ class OperatedStore : public StoreCluster {
     const WallTime time = client.agreed_epoch(client_host.now(), key, clock());
     // Its ticket gives it the erasure's generation, and a stamp after the first place's time.
     const std::optional<Place> first = known.first();
-    const Result result = write(
-        key, PlaceUpdate{.place = {.viewing = frame,
-                                   .sequence = 1,
-                                   .frame = frame,
-                                   .time = time,
-                                   .client = browser,
-                                   .generation = std::max(time, known.generation)},
-                         .played_after = std::max(time, first ? first->time + 1 : 1),
-                         .claim = true,
-                         .from = continues ? known.place() : std::nullopt});
+    const Result result =
+        save(key, PlaceUpdate{.place = {.viewing = frame,
+                                        .sequence = 1,
+                                        .frame = frame,
+                                        .time = time,
+                                        .client = browser,
+                                        .generation = std::max(time, known.generation)},
+                              .played_after = std::max(time, first ? first->time + 1 : 1),
+                              .claim = true,
+                              .from = continues ? known.place() : std::nullopt});
     EXPECT_TRUE(result.quorum);
   }
   std::optional<Frame> place(const PositionKey& key = {"ada", 7}) {

@@ -61,7 +61,7 @@ TEST_F(Operations, WhatHidesAPlaceGoesThroughMovesAndRestores) {
   ASSERT_TRUE(add_shard(StoreCluster::shard(1)).success);
   for (OperatedStore* store : {&cluster, &other}) {
     for (std::size_t i = 1; i < 20; ++i) {
-      store->write(name(i), PlaceUpdate{{.viewing = 100, .sequence = 2, .frame = 100}});
+      store->save(name(i), PlaceUpdate{{.viewing = 100, .sequence = 2, .frame = 100}});
       EXPECT_EQ(store->places(name(i)), std::vector<Frame>{200}) << (store == &other);
     }
   }

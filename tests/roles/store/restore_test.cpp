@@ -346,7 +346,7 @@ TEST(Restoring, ABrowsersReloadsStillPushOutOnlyItsOwnPlaces) {
 TEST(Restoring, BackupsOfUnrelatedStoresRankByTheirSaves) {
   Store one(1, 2);
   one.play_at(at(kMonday, 9), 1);
-  one.write(kAda, PlaceUpdate{{1, 100, 12'500, at(kMonday, 9) + 8 * kMinute}});
+  one.save(kAda, PlaceUpdate{{1, 100, 12'500, at(kMonday, 9) + 8 * kMinute}});
   Store other(1, 3);
   other.play_at(at(kMonday, 9) + kMinute, 70);
   for (const bool later_first : {false, true}) {
@@ -843,11 +843,11 @@ TEST(Restoring, AnErasureThatIsDatedInTheFutureDeletesNoFirstSaveDuringOrAfterIt
       store.lose_her_shard();
       store.set_clock(at(kMonday, 9));
       const auto save = [&] {
-        store.write(kAda, PlaceUpdate{{.viewing = 5,
-                                       .sequence = 1,
-                                       .frame = 3000,
-                                       .time = store.clock(),
-                                       .generation = at(kMonday, 8)}});
+        store.save(kAda, PlaceUpdate{{.viewing = 5,
+                                      .sequence = 1,
+                                      .frame = 3000,
+                                      .time = store.clock(),
+                                      .generation = at(kMonday, 8)}});
       };
       if (!moment.empty()) store.restore_around(with_erasure, moment, save);
       store.restore(backup);
@@ -862,9 +862,9 @@ TEST(Restoring, BringsBackWhatWasPlayedButNotFromBeforeAnErasure) {
   const LectureCut cut{.frames = {0, 1000}};
   const auto watch = [&](Store& store, const PositionKey& key, PlayedRun run) {
     const WallTime now = store.clock();
-    store.write(key, PlaceUpdate{.place = {run.end, 1, run.end, now, 0, 0, now},
-                                 .runs = PlayedRuns{run},
-                                 .cut = cut});
+    store.save(key, PlaceUpdate{.place = {run.end, 1, run.end, now, 0, 0, now},
+                                .runs = PlayedRuns{run},
+                                .cut = cut});
   };
   Store lost(1, 2);
   for (const char* student : {"ada", "bob"}) watch(lost, {student, 7}, {0, 500});

@@ -29,7 +29,8 @@ TEST_F(RocksDiskTest, OneStudentsQueuedSavesGiveOneResultInAnyOrder) {
   std::vector<std::string> saves;
   PositionRecord quorum;
   for (Frame frame = 1; frame <= 100; ++frame) {
-    quorum = accepted(quorum, {.place = {frame, 1, frame, frame}, .claim = true, .from = frame - 1}).value();
+    quorum = accepted(quorum, {.place = {frame, 1, frame, frame}, .claim = true, .from = frame - 1})
+                 .value();
     saves.push_back(entry(1, encode_value(quorum)) + entry(frame + 1, kAbsent));
   }
   std::ranges::shuffle(saves, Random(1));

@@ -479,8 +479,10 @@ class Storm {
   std::map<std::uint64_t, std::string> meanings_;
   std::uint64_t writes_ = 0;
   History history_;
-  Students students_{world(), workload_ == Workload::kPlacesWithEarlyAnswers,
-                     steps_clocks() || workload_ == Workload::kCrowdedPlaces ? 2 * kMostPlaces : kMostPlaces, !steps_clocks()};
+  Students students_{
+      world(), workload_ == Workload::kPlacesWithEarlyAnswers,
+      steps_clocks() || workload_ == Workload::kCrowdedPlaces ? 2 * kMostPlaces : kMostPlaces,
+      !steps_clocks()};
   StormResult result_;
 };
 

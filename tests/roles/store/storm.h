@@ -10,7 +10,7 @@ enum class Workload : std::uint8_t {
   kRecords,                 // Whole records, which must be linearizable.
   kPlaces,                  // Viewings that save as an edge does, and must keep their places.
   kPlacesWithEarlyAnswers,  // A planted bug.
-  kCrowdedPlaces,  // More viewings than places, and disks that hang.
+  kCrowdedPlaces,           // More viewings than places, and disks that hang.
   kPlacesUnderClockSteps,   // With a retention period, and more viewings than places.
   kRecordsUnderRareFaults,  // Also logs that are cut, disks that hang, and orderly stops.
 };

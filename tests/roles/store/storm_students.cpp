@@ -74,7 +74,8 @@ void Students::save(const PositionKey& key, std::uint64_t id, bool claim) {
   save.client = static_cast<std::uint32_t>(id);
   judge.on_played(id, world_.now());
   judge.on_sent(id, save, /*doubt=*/world_.now() - viewing.connected);
-  spdlog::debug("{} {} {} sends {}", world_.now().time_since_epoch() / 1us, key.student, id, wire::encode(save));
+  spdlog::debug("{} {} {} sends {}", world_.now().time_since_epoch() / 1us, key.student, id,
+                wire::encode(save));
   viewing.edge->host.post({},
                           [save, writer = viewing.writer](Time now) { writer->save(now, save); });
 }
@@ -82,7 +83,8 @@ void Students::save(const PositionKey& key, std::uint64_t id, bool claim) {
 void Students::hear(const PositionKey& key, std::uint64_t id, const wire::EdgeMessage& answer) {
   student(key).judge.on_answer(id, answer);
   const auto* unsaved = std::get_if<wire::Unsaved>(&answer);
-  if (std::holds_alternative<wire::Saved>(answer) || (unsaved != nullptr && unsaved->kept)) read(key);
+  if (std::holds_alternative<wire::Saved>(answer) || (unsaved != nullptr && unsaved->kept))
+    read(key);
   if (const auto* ticket = std::get_if<wire::Ticket>(&answer); ticket && chance(2)) {
     student(key).viewings[id].stamp = ticket->stamp;
     save(key, id, /*claim=*/true);
@@ -98,7 +100,8 @@ void Students::read(const PositionKey& key) {
 
 void Students::Edge::submit(Time now, Request request, Callback done) {
   std::optional<PositionRecord> made_up;
-  if (students_.answer_early_ && request.written) made_up = std::get<PositionRecord>(*request.written);
+  if (students_.answer_early_ && request.written)
+    made_up = std::get<PositionRecord>(*request.written);
   ++students_.unfinished_;
   const auto counted = [this, made_up, done = std::move(done)](Time then, Result result) {
     --students_.unfinished_;

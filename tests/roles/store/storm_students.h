@@ -18,7 +18,10 @@ class Students {
  public:
   // `answer_early` plants a bug: a save is acknowledged though no quorum has answered.
   Students(World& world, bool answer_early, std::size_t viewings, bool right_clocks)
-      : world_(world), answer_early_(answer_early), viewings_(viewings), right_clocks_(right_clocks) {}
+      : world_(world),
+        answer_early_(answer_early),
+        viewings_(viewings),
+        right_clocks_(right_clocks) {}
 
   void add_edge(Host& host, PositionStore& store) { edges_.emplace_back(*this, host, store); }
   // Somebody saves, or a record is read.

@@ -221,7 +221,8 @@ TEST(WentBackToAnEarlierRelease, OverSuchAnErasureItGivesWayToWhateverIsSavedOrE
       rival = rival || kind < 2;
       if (kind == 0) tabs.store.erase("ada", tabs.clock());
       if (kind == 1) tabs.save(other, 70, /*claim=*/true);
-      if (kind == 2) tabs.store.write(kAda, PositionRecord{.progress = {{.watched = tabs.clock()}}});
+      if (kind == 2)
+        tabs.store.write(kAda, PositionRecord{.progress = {{.watched = tabs.clock()}}});
       if (kind == 3) tabs.store.restore(tabs.backup);
       if (kind == 4) tabs.store.node("a0").start();
       ASSERT_TRUE(tabs.store.run_until_ready({"a0"}));

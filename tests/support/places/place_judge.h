@@ -21,8 +21,8 @@ struct Listing {
 };
 
 // Holds each listing of one student's lecture against what their devices had sent and heard, by the
-// rules of docs/positions.md and with none of the code that applies them. No fault excuses anything.
-// No two viewings save one frame, and each viewing's frames rise.
+// rules of docs/positions.md and with none of the code that applies them. No fault excuses
+// anything. No two viewings save one frame, and each viewing's frames rise.
 class PlaceJudge {
  public:
   using Moment = std::uint64_t;  // A count of events. 0 is never.
@@ -39,7 +39,8 @@ class PlaceJudge {
 
   // Call it as a read or write of the store begins, and give the result to the store. A student who
   // asked could get any answer that an edge does, so each is judged.
-  PositionStore::Callback watch(const PositionStore::Request& request, PositionStore::Callback done);
+  PositionStore::Callback watch(const PositionStore::Request& request,
+                                PositionStore::Callback done);
 
   // The operator.
   void on_erasure_began();

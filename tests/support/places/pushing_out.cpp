@@ -94,13 +94,12 @@ bool PlaceJudge::loses_among(const Place& place, const Offers& four) const {
 bool PlaceJudge::may_lead(const Place& place, const Offers& four) const {
   if (place.foreign) return false;
   return !right_clocks_ || std::ranges::none_of(leads_, [&](const Lead& lead) {
-           const auto is_past = [&](const Place* other) {
-             return other != &place && other->viewing == lead.viewing &&
-                    other->frame >= lead.save.frame;
-           };
-           return lead.was_first && !lead.lapsed && std::ranges::any_of(four, is_past) &&
-                  latest_date(place) < lead.save.played - lead.save.doubt;
-         });
+    const auto is_past = [&](const Place* other) {
+      return other != &place && other->viewing == lead.viewing && other->frame >= lead.save.frame;
+    };
+    return lead.was_first && !lead.lapsed && std::ranges::any_of(four, is_past) &&
+           latest_date(place) < lead.save.played - lead.save.doubt;
+  });
 }
 
 }  // namespace convoy::testing

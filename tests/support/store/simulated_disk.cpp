@@ -128,7 +128,8 @@ bool SimulatedDisk::merge_key(std::span<Entry* const> items) {
   const store::Value held =
       found == contents.entries.end() ? store::kAbsent : forgetting().kept(key, found->second);
   store::Value newest = held;
-  for (const Entry* item : items) newest = store::merged(newest, forgetting().kept(key, item->value));
+  for (const Entry* item : items)
+    newest = store::merged(newest, forgetting().kept(key, item->value));
   if (newest != held) {
     if (!works(!full)) return false;
     contents.entries[std::string(key)] = newest;

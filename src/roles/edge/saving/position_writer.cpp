@@ -8,8 +8,8 @@
 namespace convoy {
 namespace {
 
-// For one save. More than one is rare, and takes a write that crosses it each time.
-constexpr int kMostWrites = 3;
+// For one save. A takeover needs two, and each further one takes a write that crosses it.
+constexpr int kMostWrites = 4;
 
 bool holds_screen(const DatedSave& dated) { return dated.save.awaited && !dated.save.paused_ago; }
 
@@ -77,6 +77,10 @@ void PositionWriter::submit(Time now, std::optional<PositionRecord> written) {
                 std::bind_front(&PositionWriter::on_result, shared_from_this(), ++operations_));
 }
 
+void PositionWriter::write(Time now, PositionRecord next, const PositionRecord& read) {
+  submit(now, announcement(next, read).value_or(std::move(next)));
+}
+
 // The answer to a write is a quorum's read too, and shows any write that has crossed it.
 void PositionWriter::on_result(std::uint64_t operation, Time now,
                                const PositionStore::Result& result) {
@@ -89,7 +93,7 @@ void PositionWriter::on_result(std::uint64_t operation, Time now,
   if (!next || !in_hand_.update) return finish(now, saves_.answer(now, in_hand_, record));
   if (writes_ == 0 || !holds(record, *in_hand_.update)) {
     if (writes_ == kMostWrites) return fail(now, PositionStore::Failure::kUnsent);
-    return submit(now, std::move(next));
+    return write(now, *std::move(next), record);
   }
   // A victim waits only for what changes the offers, and after a slow write a second could outlast
   // the player's patience with this edge. The next save brings the rest.
@@ -97,7 +101,7 @@ void PositionWriter::on_result(std::uint64_t operation, Time now,
       !in_haste_ && now < in_hand_.received + promise::kLongestSave - promise::kCoveredDelay;
   if (writes_ < kMostWrites &&
       (changes_offers(*next, record) || (has_time && improves(*next, record, *in_hand_.update))))
-    return submit(now, std::move(next));
+    return write(now, *std::move(next), record);
   finish(now, saves_.answer(now, in_hand_, record));
 }
 

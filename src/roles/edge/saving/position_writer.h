@@ -34,6 +34,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   void save(Time now, const wire::Save& save, bool with_play = false);
   // The saves that it has now wait for no gathering.
   void hurry();
+  WallTime stamp(Time now) { return saves_.stamp(now); }
   // Has the player repeat the save in hand.
   wire::Ticket ticket_to_repeat(Time now) { return saves_.ticket(now, in_hand_.save, {}); }
   // From within the answer to the save in hand: tries that again as a victim's, or else a newer.
@@ -43,6 +44,7 @@ class PositionWriter : public std::enable_shared_from_this<PositionWriter> {
   PositionStore::Urgency urgency() const;
   void begin_next(Time now);
   void submit(Time now, std::optional<PositionRecord> written);
+  void write(Time now, PositionRecord next, const PositionRecord& read);
   void on_result(std::uint64_t operation, Time now, const PositionStore::Result& result);
   void fail(Time now, PositionStore::Failure failure);
   void finish(Time now, const wire::EdgeMessage& answer);

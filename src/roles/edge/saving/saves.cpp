@@ -94,7 +94,8 @@ void Saves::date(Time now, DatedSave& dated) {
 Duration Saves::held_up(const DatedSave& dated) {
   if (dated.stamp == 0 || !dated.save.stamp_ago) return 0s;
   if (stamped_.stamp != dated.stamp) stamped_ = {dated.stamp, dated.came, dated.received};
-  const WallTime came = stamped_.came + (dated.received - stamped_.received) / 1us;
+  const WallTime came =
+      stamped_.came + std::max<Duration>(dated.received - stamped_.received, 0s) / 1us;
   const WallTime sent = std::min(came, dated.stamp + *dated.save.stamp_ago / 1us);
   Duration held = static_cast<std::int64_t>(came - sent) * 1us;
   if (dated.earliest_sent) held = std::min(held, dated.received - *dated.earliest_sent);
@@ -114,24 +115,24 @@ PlaceUpdate& Saves::update_for(Time now, DatedSave& dated) {
                            : save.claim && is_new() ? before(clock, now - opened_)
                                                     : 0;
   const Frame played = std::min<Frame>(save.played.value_or(kGlanceFrames), kGlanceFrames);
-  PlaceUpdate update{
-      .place = {.viewing = viewing_,
-                .sequence = save.sequence,
-                .frame = save.position,
-                .time = before(dated.came, paused_ago),
-                .client = save.client != 0 ? save.client : client_,
-                .generation = std::max(save.epoch, pressed),
-                .played = static_cast<std::uint16_t>(played),
-                .paused = save.paused_ago.has_value(),
-                .clock = clock},
-      .claim = save.claim,
-      .from = save.from,
-      .began_at = began_at_,
-      .cut = cut_,
-      .held_up = held_up(dated),
-      .pressed_by = save.pressed_ago ? before(dated.came, *save.pressed_ago) + doubt / 1us : 0,
-      .stored_before = !is_new() && was_stored_before(save),
-      .was_first = std::max(rank_, save.rank)};
+  PlaceUpdate update{.place = {.viewing = viewing_,
+                               .sequence = save.sequence,
+                               .frame = save.position,
+                               .time = before(dated.came, paused_ago),
+                               .client = save.client != 0 ? save.client : client_,
+                               .generation = std::max(save.epoch, pressed),
+                               .played = static_cast<std::uint16_t>(played),
+                               .paused = save.paused_ago.has_value(),
+                               .clock = clock},
+                     .claim = save.claim,
+                     .from = save.from,
+                     .began_at = began_at_,
+                     .cut = cut_,
+                     .held_up = held_up(dated),
+                     .doubt = doubt,
+                     .pressed_by = save.pressed_ago ? before(dated.came, *save.pressed_ago) : 0,
+                     .stored_before = !is_new() && was_stored_before(save),
+                     .was_first = std::max(rank_, save.rank)};
   if (save.claim || (save.pressed_ago && save.paused_ago)) {
     // A ticket's stamp is later than the first place of its time, whatever the clocks say.
     const WallTime ticket = save.claim ? save.stamp.value_or(stamp_) : 0;
@@ -159,14 +160,21 @@ std::optional<PositionRecord> Saves::routine_write(Time now, DatedSave& dated, b
 std::optional<PositionRecord> Saves::decide(Time now, DatedSave& dated,
                                             const PositionStore::Result& result) {
   PlaceUpdate& update = update_for(now, dated);
+  update.now = store_.clock(now, key_);
   if (result.intact_since != Time::min())
-    update.intact_since = before(store_.clock(now, key_), now - std::min(result.intact_since, now));
+    update.intact_since = before(update.now, now - std::min(result.intact_since, now));
   return result.record ? accepted(*result.record, update) : accepted({}, update);
+}
+
+WallTime Saves::stamp(Time now, WallTime at_least) {
+  const WallTime stamp = for_wire(std::max(store_.clock(now, key_), at_least));
+  stamped_ = {stamp, stamp, now};
+  return stamp;
 }
 
 wire::Ticket Saves::ticket(Time now, const wire::Save& save, const PositionRecord& record) {
   const std::optional<Place> first = record.first();
-  stamp_ = for_wire(std::max(store_.clock(now, key_), first ? first->time + 1 : 1));
+  stamp_ = stamp(now, first ? first->time + 1 : 1);
   return {save.sequence, save.epoch, record.place(), places_for_players(record, viewing_), stamp_};
 }
 

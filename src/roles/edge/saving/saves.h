@@ -57,6 +57,8 @@ class Saves {
   void on_failure() { known_.reset(); }
   // `saved`, `unsaved` or `ticket`. A quorum holds `record` after the save's update.
   wire::EdgeMessage answer(Time now, const DatedSave& dated, const PositionRecord& record);
+  // By which the player is to date its saves.
+  WallTime stamp(Time now, WallTime at_least = 0);
   // Has the player save again, and gives it no generation that it had not.
   wire::Ticket ticket(Time now, const wire::Save& save, const PositionRecord& record);
 
@@ -75,7 +77,8 @@ class Saves {
   std::optional<Frame> began_at_;
   std::optional<Place> known_;  // Its row, as the store last answered.
   std::uint64_t rank_ = 0;      // As in `saved`, or 0 if it was not first then.
-  // The first save with the latest stamp. No later step of the clocks makes one seem held up.
+  // When the latest stamp was given or first came, so that no later step of the clocks makes a save
+  // seem held up.
   struct Stamped {
     WallTime stamp = 0;
     WallTime came = 0;

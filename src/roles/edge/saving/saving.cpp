@@ -67,9 +67,7 @@ void Saving::save(Time now, Viewer& viewer, const wire::Save& save, bool with_pl
   viewer.writer->save(now, save, with_play);
 }
 
-std::uint64_t Saving::stamp(Time now, const Viewer& viewer) const {
-  return store_.clock(now, {viewer.grant.student, viewer.group->lecture});
-}
+std::uint64_t Saving::stamp(Time now, const Viewer& viewer) { return viewer.writer->stamp(now); }
 
 void Saving::hurry(const Viewer& viewer) {
   if (viewer.writer) viewer.writer->hurry();

@@ -41,7 +41,7 @@ class Saving {
   // Requires that the viewer has been admitted. One that came `with_play` was written before that.
   void save(Time now, Viewer& viewer, const wire::Save& save, bool with_play = false);
   // By which the viewer's player dates its saves.
-  std::uint64_t stamp(Time now, const Viewer& viewer) const;
+  static std::uint64_t stamp(Time now, const Viewer& viewer);
   // For a viewing that ends here. The student's next start must find its last save.
   static void hurry(const Viewer& viewer);
 
