@@ -6,6 +6,7 @@
 //   format-2-issuers  0.3.1: the store's identity, a second issuer, a save after a restored erasure
 //   format-2-timed    0.4.0: timed epochs, two shards with erasures' copies, an earlier backup
 //   format-3          0.6.0: several places, of which some were replaced, notes and the ledger
+//   format-4          0.7.0: the same as rows and marks
 //
 // up-0.4.0 is the config and the store of that release's `convoy up`, for process_test.cpp.
 
@@ -26,7 +27,7 @@ namespace fs = std::filesystem;
 using testing::OldValue;
 using testing::OperatedStore;
 
-constexpr std::array kSamples{"1", "2", "2-issuers", "2-timed", "3"};
+constexpr std::array kSamples{"1", "2", "2-issuers", "2-timed", "3", "4"};
 
 class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> {
  protected:
@@ -108,7 +109,7 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
       cluster.play(1, key);
       EXPECT_EQ(cluster.places(key), places_of(key, 1));
       const bool watched = cluster.read(key).record.value().watched({.frames = {0, 90'000}});
-      EXPECT_EQ(watched, frame >= 88'200) << key.student;
+      EXPECT_EQ(watched, GetParam() < 5 && frame >= 88'200) << key.student;
     }
     if (GetParam() < 1) return;
     // Neither a backup from before the erasure must bring the student back, nor an old disk.
@@ -129,7 +130,7 @@ class OldData : public RocksDiskTest, public ::testing::WithParamInterface<int> 
   std::map<std::pair<StudentId, LectureId>, std::vector<Frame>> several;
 };
 
-INSTANTIATE_TEST_SUITE_P(Formats, OldData, ::testing::Range(0, 5));
+INSTANTIATE_TEST_SUITE_P(Formats, OldData, ::testing::Range(0, 6));
 
 TEST_P(OldData, DataFoldersOpenWholeAndTheirReplicasCatchUp) {
   const auto cluster = upgraded_store();
@@ -237,7 +238,7 @@ TEST_P(OldData, AFolderTakesNoPositionAndKeepsItsFormatUntilThatIsRaised) {
   ASSERT_TRUE(save(before.state));
   EXPECT_FALSE(merge(entry(1000, encode_value(record(1)))));
   EXPECT_EQ(stored_format(), std::string("convoy-positions-") + kSamples.at(GetParam())[0]);
-  EXPECT_TRUE(GetParam() < 4 || count_obsolete() > 0) << "it has notes";
+  EXPECT_TRUE(GetParam() != 4 || count_obsolete() > 0) << "it has notes";
   ASSERT_TRUE(open(data).awaits_format);
   {
     const NoRoom no_room;
