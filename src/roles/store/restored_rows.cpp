@@ -34,12 +34,13 @@ void make_harmless(PositionRecord& backed_up, const PositionRecord& held, Backup
   });
   const PlaceRows ranked = backed_up.rows;
   for (Place& row : backed_up.rows) {
+    const std::pair standing(!row.restored, row.rank);
     row.restored = row.restored || !own;
     row.migrated = row.migrated && keeps_name;
     if (own) continue;
     // Only the order of its ranks holds here.
     row.rank =
-        std::ranges::count_if(ranked, [&](const Place& other) { return other.rank < row.rank; });
+        std::ranges::count_if(ranked, [&](const Place& other) { return std::pair(!other.restored, other.rank) < standing; });
     // This store's cap never saw it, and what that store saw hides no later save in this one.
     row.written = std::max(row.written, held.floor);
     const std::optional<Place> live = held.row_of(row.viewing);
@@ -56,8 +57,8 @@ void make_harmless(PositionRecord& backed_up, const PositionRecord& held, Backup
 }
 
 // Ranks of two histories say nothing of each other. A live place leads, and otherwise the later of
-// the two that led.
-void choose_first(PositionRecord& both, const PositionRecord& held,
+// the two that led, by a side that has both, or else by their times.
+void choose_first(PositionRecord& both, const PositionRecord& held, const PositionRecord& backed_up,
                   const std::optional<Place>& backups_first) {
   const auto standing = [&](const std::optional<Place>& leader) {
     const std::optional<Place> row = leader ? both.row_of(leader->viewing) : std::nullopt;
@@ -66,9 +67,13 @@ void choose_first(PositionRecord& both, const PositionRecord& held,
   };
   std::optional<Place> leader = held.first();
   if (backups_first) {
-    const std::optional<Place> copy = held.row_of(backups_first->viewing);
-    const bool is_news = !copy || copy->sequence < backups_first->sequence;
-    if (is_news && standing(backups_first) > standing(leader)) leader = backups_first;
+    const auto has = [](const PositionRecord& side, const Place& place) {
+      const std::optional<Place> copy = side.row_of(place.viewing);
+      return copy && copy->sequence >= place.sequence;
+    };
+    const bool has_overtaken = leader && leader->restored && has(backed_up, *leader);
+    if (!has(held, *backups_first) && (has_overtaken || standing(backups_first) > standing(leader)))
+      leader = backups_first;
   }
   if (!leader || !std::get<0>(standing(leader))) return;
   if (both.shown().front().viewing == leader->viewing) return;
@@ -118,7 +123,7 @@ RestoredRows restored_rows(const PositionRecord& held, PositionRecord backed_up,
   make_harmless(backed_up, held, source, now);
   PositionRecord both = merged(held, backed_up);
   both.rows = both.places();
-  choose_first(both, held, backups_first);
+  choose_first(both, held, backed_up, backups_first);
   make_room(both, held, backups);
 
   RestoredRows result{merged(held, both)};

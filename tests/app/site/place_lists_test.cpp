@@ -80,7 +80,7 @@ TEST_F(PlaceListsTest, APageSavesByTheRulesOfAWebSocket) {
   EXPECT_EQ(record.place(), 50);
   EXPECT_EQ(first["frame"], 81'100) << "a glance is no progress";
   EXPECT_EQ(first["watched"], true);
-  EXPECT_EQ(writes, 4);
+  EXPECT_EQ(writes, 5) << "one for each, and the takeover's announcement";
 }
 
 TEST_F(PlaceListsTest, AGlanceIsTheProgressOfAStudentWhoHasNoOtherPlace) {

@@ -57,7 +57,9 @@ TEST_F(Beats, BeginSoonAfterTheLastFramesOfAStreamThatHasLostItsServerHavePlayed
   start();
   Client& client =
       connect({.request = 1, .lecture = 7, .frame = 0, .reports = true, .few_beats = true});
-  world.run_for(20s);
+  world.run_for(1s);
+  client.save(1);
+  world.run_for(19s);
   EXPECT_TRUE(client.told<wire::Beat>().empty());
   const Time failed = world.now();
   store.latency = 900ms;

@@ -17,7 +17,7 @@ class Failure : public EdgeBench {
                     .reason = wire::PlayReason::kRecover,
                     .viewing = 5,
                     .stream = stream,
-                    .save = wire::Save{1, frame},
+                    .save = wire::Save{.sequence = 1, .position = frame, .played = 100},
                     .acknowledged = frame - 100});
   }
 };

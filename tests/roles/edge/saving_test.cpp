@@ -1069,7 +1069,10 @@ TEST_F(Saving, AVictimsSaveIsOneWrite) {
 TEST_F(Saving, OfTwoThatStartInOneOutageAndPlayOnTheLaterPressGoesFirst) {
   for (const bool earlier_saves_first : {false, true}) {
     std::array<std::pair<Client*, Time>, 2> tabs;
-    for (auto& [tab, pressed] : tabs) std::tie(pressed, tab) = std::pair(world.now(), &watch(0));
+    for (auto& [tab, pressed] : tabs) {
+      pressed = world.now();
+      tab = &watch(0);
+    }
     world.run_for(5s);
     for (const std::size_t index : {earlier_saves_first ? 0 : 1, earlier_saves_first ? 1 : 0}) {
       const auto [tab, pressed] = tabs.at(index);

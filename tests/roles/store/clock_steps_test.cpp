@@ -118,7 +118,8 @@ TEST_F(ClockSteps, OneReplicasBlankDoesNotBeatTheOthersCopies) {
 
 // As when the day ends between the reading of a record and its writing back.
 TEST_F(ClockSteps, ARecordWithAPlaceThatHasJustExpiredIsStoredWithoutIt) {
-  const PlaceRows rows{{9, 1, 1000, store.clock()}, {8, 1, 500, epoch_of_day(kToday - 31)}};
+  PlaceRows rows{{9, 1, 1000, store.clock()}, {8, 1, 500, epoch_of_day(kToday - 31)}};
+  rows.back().day = kToday - 31;
   EXPECT_TRUE(store.write(kAda, PositionRecord{rows}).quorum);
   EXPECT_THAT(store.places(), ElementsAre(1000));
 }

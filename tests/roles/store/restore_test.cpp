@@ -858,6 +858,19 @@ TEST(Restoring, AnErasureThatIsDatedInTheFutureDeletesNoFirstSaveDuringOrAfterIt
   }
 }
 
+TEST(Restoring, GlancesThatWereMadeMeanwhileCostNoRealPlace) {
+  Store lost(1, 2);
+  lost.play(45'000);
+  Store store;
+  store.set_clock(at(kMonday, 9));
+  for (const Frame frame : {100, 200, 300, 400}) {
+    const WallTime now = store.clock();
+    store.save(kAda, {.place = {frame, 1, frame, now, 1, 0, now, 50}, .played_after = now});
+  }
+  store.restore(lost.back_up());
+  EXPECT_THAT(store.places(), ElementsAre(400, 300, 200, 45'000));
+}
+
 TEST(Restoring, BringsBackWhatWasPlayedButNotFromBeforeAnErasure) {
   const LectureCut cut{.frames = {0, 1000}};
   const auto watch = [&](Store& store, const PositionKey& key, PlayedRun run) {
