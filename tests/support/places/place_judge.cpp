@@ -9,6 +9,16 @@
 #include "base/core/promises.h"
 
 namespace convoy::testing {
+namespace {
+
+Frame frames_in_runs(const wire::Save& save) {
+  Frame frames = 0;
+  for (std::size_t index = 0; index + 1 < save.runs.size(); index += 2)
+    frames += save.runs[index + 1] - save.runs[index];
+  return frames;
+}
+
+}  // namespace
 
 void PlaceJudge::complain(std::string problem) {
   spdlog::debug("wrong: {}", problem);
@@ -41,7 +51,9 @@ void PlaceJudge::on_sent(Id id, const wire::Save& save, Duration doubt) {
                                                      .runs = save.runs};
   const Frame play = std::min(save.played.value_or(kGlance), kGlance);
   viewing.sent_play = viewing.played;
-  viewing.most_play = std::max(viewing.most_play, play);
+  // The cap may have taken its row, and with it what the viewing had inherited.
+  const bool unknown = counts_.capped && (!sent.entitled || play > frames_in_runs(save));
+  viewing.most_play = std::max(viewing.most_play, unknown ? kGlance : play);
   if (save.from) viewing.sources.try_emplace(*save.from);
   const auto [entry, is_new] = places_.try_emplace(save.position);
   Place& place = entry->second;
@@ -139,6 +151,7 @@ void PlaceJudge::on_erasure_began() {
     const bool dated = !has_foreign_ && viewing.pressed_at + promise::kRecovery < world_.now();
     viewing.condemned = right_clocks_ && (viewing.press_answered || dated);
     viewing.real = 0;
+    for (auto& [frame, inherited] : viewing.sources) inherited.reset();
   }
 }
 

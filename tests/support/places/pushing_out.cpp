@@ -24,18 +24,21 @@ bool PlaceJudge::is_pushed_out(const Place& place, const Offers& offers) const {
          gives_way(as, chosen, rivals);
 }
 
-// Those that may have been on offer since it last was. One that had gone, and is back, is none.
+// Those that may have been on offer since it last was. A real one that had gone, and is
+// back, is none.
 PlaceJudge::Offers PlaceJudge::rivals_of(const Place& place, const Offers& offers) const {
   const Moment since = place.shown != 0 ? place.shown : place.first.sent;
+  const bool has_newcomer = std::ranges::any_of(
+      offers, [](const Place* offer) { return !offer->foreign && offer->shown == 0; });
   Offers rivals;
   for (const auto& [frame, other] : places_) {
     const bool offered = std::ranges::count(offers, &other) != 0;
     const auto viewing = viewings_.find(other.viewing);
     if (other.viewing == place.viewing || (other.shown == 0 && !offered) ||
-        precedes(other.gone, since) || (!offered && other.shown < erased_))
+        (precedes(other.gone, since) && !(offered && other.glance)) || (!offered && other.shown < erased_))
       continue;
     // A restore only adds.
-    if (other.foreign && other.shown == 0 && place.shown != 0 && !place.glance) continue;
+    if (other.foreign && other.shown == 0 && place.shown != 0 && !place.glance && !has_newcomer) continue;
     if (viewing == viewings_.end() || !precedes(viewing->second.erased, since))
       rivals.push_back(&other);
   }
