@@ -125,8 +125,8 @@ class Storm {
 
   void add_node(const Address& address) {
     SimulatedStoreNode& node = cluster_.node(address);
+    if (!writes_records()) node.today = kToday;
     if (!steps_clocks()) return;
-    node.today = kToday;
     node.retention_days = 30;
     node.start();
   }
