@@ -147,10 +147,17 @@ void PlaceJudge::check_order(const Offers& offers) {
   }
 }
 
+// A viewing's date never falls, so the waits of its earlier saves count too.
 Time PlaceJudge::latest_date(const Place& place) const {
-  const Duration wait =
-      std::max(place.longest_wait, world_.now() - place.unanswered_since.value_or(world_.now()));
-  return place.played + std::min(wait, kUnnoticedWait) + kClockError;
+  Time latest = place.played;
+  for (const Frame frame : viewings_.at(place.viewing).frames) {
+    if (frame > place.frame) break;
+    const Place& sent = places_.at(frame);
+    const Duration wait =
+        std::max(sent.longest_wait, world_.now() - sent.unanswered_since.value_or(world_.now()));
+    latest = std::max(latest, sent.played + std::min(wait, kUnnoticedWait));
+  }
+  return latest + kClockError;
 }
 
 // Beyond doubt.

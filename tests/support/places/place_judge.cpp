@@ -106,10 +106,12 @@ void PlaceJudge::on_stored(Id id, std::uint64_t sequence, bool first) {
   const Save& save = viewing.saves.at(sequence);
   Place& place = places_.at(save.frame);
   viewing.press_answered = viewing.press_answered || save.sent > viewing.pressed;
-  if (sequence == place.sequence && place.unanswered_since) {
-    place.longest_wait = std::max(place.longest_wait, world_.now() - *place.unanswered_since);
-    place.unanswered_since.reset();
-    place.answered = now;
+  for (const Frame frame : viewing.frames) {
+    Place& earlier = places_.at(frame);
+    if (sequence < earlier.sequence || !earlier.unanswered_since) continue;
+    earlier.longest_wait = std::max(earlier.longest_wait, world_.now() - *earlier.unanswered_since);
+    earlier.unanswered_since.reset();
+    earlier.answered = now;
   }
   if (erasing_ || save.sent < erased_) return;
   if (place.stored == 0) place.stored = now;

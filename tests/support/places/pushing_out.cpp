@@ -1,6 +1,7 @@
 // A place may go missing only if it and four others were there together, and the rule names it.
 
 #include <algorithm>
+#include <ranges>
 
 #include "support/places/place_judge.h"
 
@@ -27,7 +28,15 @@ bool PlaceJudge::is_pushed_out(const Place& place, const Offers& offers) const {
 // Those that may have been on offer since it last was. A real one that had gone, and is
 // back, is none.
 PlaceJudge::Offers PlaceJudge::rivals_of(const Place& place, const Offers& offers) const {
-  const Moment since = place.shown != 0 ? place.shown : place.first.sent;
+  const Moment last_seen = place.shown != 0 ? place.shown : place.first.sent;
+  Moment since = last_seen;
+  // A newcomer whose write crossed others chose among the places that its edge had read.
+  for (const Place* offer : offers) {
+    if (offer->foreign || offer->shown != 0) continue;
+    for (const Write& write : viewings_.at(offer->viewing).writes | std::views::values) {
+      if (!precedes(write.ended, last_seen)) since = std::min(since, write.informed);
+    }
+  }
   const bool has_newcomer = std::ranges::any_of(
       offers, [](const Place* offer) { return !offer->foreign && offer->shown == 0; });
   Offers rivals;
