@@ -9,7 +9,7 @@ namespace {
 auto version_of(const Place& row) {
   return std::tuple(row.viewing, row.sequence, row.frame != kNoPosition, !row.restored,
                     !row.migrated, row.frame, row.written, row.time, row.pushed_out, row.paused,
-                    row.client, row.clock, std::string_view(row.later));
+                    row.client, row.clock, row.from, std::string_view(row.later));
 }
 
 // Calls `visit` for each field that only rises.

@@ -53,6 +53,7 @@ struct Place {
   std::uint64_t left = 0;   // Rises. Another viewing has continued from the sequence before this.
   Day day = 0;              // Rises. Of its latest save, by a replica's clock. 0 until one has it.
   std::string later;        // Fields of later releases, which stay with their sequence.
+  std::optional<Frame> from;  // As its save said, so that a retry is known for one.
   bool operator==(const Place&) const = default;
 
   // A save that is repeated leaves it so, whatever its sequence, and one that moves it does not.

@@ -8,6 +8,9 @@
 namespace convoy {
 namespace {
 
+// Edges read the store's clock across a network.
+constexpr Duration kClockError = 50ms;
+
 // A player that does not tell has played from one save to the next, if it had the time. Across an
 // outage, it must also have needed that time.
 PlayedRuns runs_of(const PlaceUpdate& update, const std::optional<Place>& own) {
@@ -42,6 +45,7 @@ Place moved(const std::optional<Place>& own, const PlaceUpdate& update, WallTime
   Place row = update.place;
   row.generation = std::min(row.generation, row.clock);
   row.written = written;
+  row.from = update.from;
   if (!own) return row;
   if (own->sequence == row.sequence && own->frame != kNoPosition) row.frame = own->frame;
   const bool stays = own->frame == row.frame;
@@ -100,7 +104,8 @@ class Decision {
     if (!own && !overtakes && !is_playing() && row.time < record_.floor) mind_the_floor(row);
     if (!own && record_.floor != 0 && update_.stored_before) row.inherited = kGlanceFrames;
     const bool asks = update_.from == row.frame;
-    if (!repeats && (overtakes || asks)) row.since = own ? row.sequence : 0;
+    if (!repeats && stays() && (asks || (overtakes && !repeats_pause(own, update_))))
+      row.since = row.sequence;
     if (overtakes || asks) row.pushed_out = false;
     if (asks && !own) row.left = 0;
 
@@ -118,6 +123,7 @@ class Decision {
     return row.generation;
   }
 
+  bool stays() const { return own_ && own_->frame == update_.place.frame; }
   bool is_playing() const { return !update_.place.paused && update_.held_up == 0s; }
 
   bool plays_after(const Place& first) const {
@@ -150,8 +156,7 @@ class Decision {
         source = &other;
     }
     // A place that has moved on since is not found, and what it had played is unknown.
-    const bool begins =
-        !own_ || (own_->frame != update_.from && own_->clock < update_.place.generation);
+    const bool begins = !own_ || (own_->frame != update_.from && own_->from != update_.from);
     if (source == nullptr && update_.from && begins) row.inherited = kGlanceFrames;
     if (source == nullptr) return nullptr;
     row.inherited = std::max(row.inherited, source->all_played());
@@ -160,7 +165,7 @@ class Decision {
     source->written = written_;
     if (!source->restored) row.time = std::max(row.time, source->time + 1);
     // So that no two rows hide each other.
-    if (own_) row.since = row.sequence;
+    if (stays() && !repeats_pause(own_, update_)) row.since = row.sequence;
     return source;
   }
 
@@ -172,9 +177,9 @@ class Decision {
     const bool is_dated = repeats_pause(own_, update_);
     if (!is_first && earliest < stated && !is_dated) row.time = std::max(earliest, row.rank);
     for (const Place& other : record_.rows) {
-      const bool came_since = update_.place.clock < other.clock && other.clock <= update_.now;
+      const bool came_since = stated < other.time && other.time <= update_.now + kClockError / 1us;
       const bool follows =
-          is_playing() ? !came_since : !is_dated && other.clock != 0 && other.clock < earliest;
+          !came_since && (is_playing() || (!is_dated && other.clock != 0 && other.clock < earliest));
       if (follows && other.viewing != row.viewing && !other.restored)
         row.time = std::max(row.time, other.time + 1);
     }
@@ -196,11 +201,14 @@ class Decision {
   // Whoever overtakes it has seen the save that a quorum holds, and takes a rank above its time.
   // So that time is a safe rank.
   void stay_first(Place& row, const Place& own, bool repeats) const {
-    row.rank = std::max({row.rank, own.time, std::min(update_.played_after, row.time)});
+    const bool is_own_date = repeats && update_.played_after != 0;
+    row.rank = std::max({row.rank, is_own_date ? 0 : own.time, std::min(update_.played_after, row.time)});
     if (!repeats || !update_.claim) return;
     // The last first place may have saved once more, and will take that time as its rank.
     for (const Place& other : record_.rows) {
-      if (other.viewing != row.viewing && !other.restored)
+      const bool pressed_later =
+          update_.pressed_by != 0 && other.generation > std::max(row.generation, record_.generation);
+      if (other.viewing != row.viewing && !other.restored && !pressed_later)
         row.rank = std::max(row.rank, other.time + 1);
     }
     row.time = std::max(row.time, row.rank);

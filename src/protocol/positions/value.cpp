@@ -25,6 +25,7 @@ constexpr unsigned char kMigrated = 2;
 constexpr unsigned char kPaused = 4;
 constexpr unsigned char kPushedOut = 8;
 constexpr unsigned char kHasClock = 16;  // It differs from `written`.
+constexpr unsigned char kHasFrom = 32;
 
 constexpr std::size_t kUsualValueBytes = 80;  // Or more.
 
@@ -65,6 +66,7 @@ void row_fields(auto& io, auto& row, auto& flags) {
   io(row.viewing, row.frame, row.time, row.client, row.rank, row.generation, row.written,
      row.played, row.inherited, row.day, flags);
   if ((flags & kHasClock) != 0) io(row.clock);
+  if ((flags & kHasFrom) != 0) io(*row.from);
 }
 
 void optional_fields(auto& io, auto& record, unsigned char flags) {
@@ -91,7 +93,7 @@ unsigned char flags_of(const PositionRecord& record) {
 unsigned char flags_of(const Place& row) {
   return flag_if(row.restored, kRestored) | flag_if(row.migrated, kMigrated) |
          flag_if(row.paused, kPaused) | flag_if(row.pushed_out, kPushedOut) |
-         flag_if(row.clock != row.written, kHasClock);
+         flag_if(row.clock != row.written, kHasClock) | flag_if(row.from.has_value(), kHasFrom);
 }
 
 void write(Writer& out, const Place& row) {
@@ -138,7 +140,9 @@ void write(Writer& out, const Fact& fact) {
 
 void read(Reader& in, Place& row) {
   unsigned char flags = 0;
+  row.from.emplace();
   row_fields(in, row, flags);
+  if ((flags & kHasFrom) == 0) row.from.reset();
   if ((flags & kHasClock) == 0) row.clock = row.written;
   row.restored = (flags & kRestored) != 0;
   row.migrated = (flags & kMigrated) != 0;

@@ -122,7 +122,7 @@ void PlaceJudge::check_first(const Place& first) {
 }
 
 // Their writes crossed. Then two presses must be too close for their dates to tell, and a press may
-// overtake a routine save, as it would have if it had come first, but not the one before that.
+// overtake a save of an earlier press, as it would have if it had come first, but not the one before that.
 bool PlaceJudge::is_tie(const Viewing& first, const Lead& lead) const {
   const auto crosses = [&](const Write& write) {
     return write.informed < lead.known && !precedes(write.ended, lead.save.sent);
@@ -132,7 +132,7 @@ bool PlaceJudge::is_tie(const Viewing& first, const Lead& lead) const {
   };
   return std::ranges::any_of(first.writes | std::views::values, crosses) &&
          (lead.save.played - first.sent_play <= lead.save.doubt + kClockError ||
-          (!lead.save.entitled && std::ranges::none_of(leads_, follows)));
+          ((!lead.save.entitled || first.pressed_at > lead.save.pressed) && std::ranges::none_of(leads_, follows)));
 }
 
 void PlaceJudge::check_order(const Offers& offers) {
