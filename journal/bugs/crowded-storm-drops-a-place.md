@@ -1,6 +1,6 @@
 # With eight viewings of one lecture, a place is gone that the storm's checker expects
 
-**State:** partly fixed
+**State:** fixed in 0.8.0, where [edges decide](../edges-decide.md). The rest of this page is as of 0.7.0
 **Cost:** none. What is left is [a limit](../../docs/positions.md#which-device-owns-a-position) of the order
 
 Found by `Storm.NoStepOfAClockLosesAPlace` beyond its usual seeds: 2 of 1,200 on release 0.6.0, and 3 of 1,200 with rows. The message is "viewing N has sequence 0 after M". Those three had two causes.

@@ -1,6 +1,6 @@
 # After a loss of data under slow clocks, an earlier press of Play goes first
 
-**State:** a limit. Release 0.6.0 kept the order
+**State:** fixed in 0.8.0, where [edges decide](../edges-decide.md). A returned rank now counts only in a decided write, and not against a place that was saved since the loss. The rest of this page is as of 0.7.0
 **Cost:** the order of two places. Both are offered
 
 An independent reader (a model) filed it from a test that had been loosened. The store goes back to old disks, and every clock goes back an hour. A phone then presses Play and saves.

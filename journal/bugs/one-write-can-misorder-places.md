@@ -1,6 +1,6 @@
 # A lagging replica, or an edge that had just started with a wrong clock, can put the earlier place first
 
-**State:** a limit of saving in one write, for the replica. Fixed for the edge's clock. Release 0.6.0 kept the order, with up to four writes
+**State:** fixed in 0.8.0, where [edges decide](../edges-decide.md). The rest of this page is as of 0.7.0
 **Cost:** the order of two places. Both are offered, and Play takes the first place back. A save that comes before its edge has heard two replicas takes a read first
 
 The seeded races found it, and an independent reader (a model) filed it. A claim is delayed, and reaches a replica that has missed the first place's later saves. That replica gives it the lead, and the merge keeps the higher rank.

@@ -1,6 +1,6 @@
 # A place that was pushed out could return, and push out a later one
 
-**State:** fixed, but for a limit: a restore or a lagging replica can still swap the two
+**State:** fixed in 0.8.0, where [edges decide](../edges-decide.md). The rest of this page is as of 0.7.0
 
 **Cost:** 8 bytes for a row that has been pushed out
 

@@ -1,6 +1,6 @@
 # After an outage of the store, a paused tab's retry brought back a replaced place
 
-**State:** fixed, but for a limit: a retry that comes after 16 later places were left
+**State:** fixed in 0.8.0, where [edges decide](../edges-decide.md). The rest of this page is as of 0.7.0
 **Cost:** a mark of 44 bytes in the record for each place that was left
 
 An independent tester (a model) found it. Three replicas froze for 12 s, and a laptop paused meanwhile. Its save got `no_quorum`, but was stored when they woke. A phone continued from it before the laptop's next retry,

@@ -1,6 +1,6 @@
 # A replica that woke from a freeze brought back replaced places
 
-**State:** fixed, but for a limit: two viewings that continue from different frames of a third, and save in the other order to a replica that lags
+**State:** fixed in 0.8.0, where [edges decide](../edges-decide.md). The rest of this page is as of 0.7.0
 
 **Cost:** 8 bytes for each row
 

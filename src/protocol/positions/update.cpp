@@ -114,7 +114,7 @@ class Decision {
       const bool leads = overtakes || (!is_first && first->restored) ||
                          (source != nullptr && source->viewing == first->viewing);
       date(row, leads || is_first);
-      if (repeats && is_playing() && row.time > own->time) row.pushed_out = false;
+      if (repeats && !row.paused && row.time > own->time) row.pushed_out = false;
       if (leads) lead(row, first);
       if (is_first) stay_first(row, *own, repeats);
     }
@@ -177,9 +177,11 @@ class Decision {
     const bool is_dated = repeats_pause(own_, update_);
     if (!is_first && earliest < stated && !is_dated) row.time = std::max(earliest, row.rank);
     for (const Place& other : record_.rows) {
-      const bool came_since = stated < other.time && other.time <= update_.now + kClockError / 1us;
-      const bool follows =
-          !came_since && (is_playing() || (!is_dated && other.clock != 0 && other.clock < earliest));
+      const WallTime now = update_.now + kClockError / 1us;
+      const bool came_since = stated < other.time && other.time <= now;
+      const bool came_before = (!is_dated && other.clock != 0 && other.clock < earliest) ||
+                               (!row.paused && other.clock > now);
+      const bool follows = !came_since && (is_playing() || came_before);
       if (follows && other.viewing != row.viewing && !other.restored)
         row.time = std::max(row.time, other.time + 1);
     }

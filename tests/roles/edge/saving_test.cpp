@@ -1099,6 +1099,15 @@ TEST_F(Saving, APauseThatWasHeldUpIsListedByWhenItWasMade) {
   EXPECT_THAT(places(), ElementsAre(3000, 2000, 125));
 }
 
+TEST_F(Saving, ASaveThatWasHeldUpIsStillOfferedAfterPlacesFromFastClocks) {
+  Client& tab = watch_and_save(100);
+  store.started += 48h;
+  for (const Frame position : {2000, 3000, 4000, 5000}) watch_and_save(position);
+  store.started -= 48h;
+  send(tab, {.position = 125, .stamp = tab.told<wire::Admitted>().at(0).clock, .stamp_ago = 1s});
+  EXPECT_THAT(places(), ElementsAre(5000, 125, 4000, 3000));
+}
+
 TEST_F(Saving, AStepOfTheClocksMakesNoSaveSeemHeldUp) {
   const Time began = world.now();
   Client& laptop = watch_and_save(100);
