@@ -204,12 +204,13 @@ class Decision {
   // So that time is a safe rank.
   void stay_first(Place& row, const Place& own, bool repeats) const {
     const bool is_own_date = repeats && update_.played_after != 0;
-    row.rank = std::max({row.rank, is_own_date ? 0 : own.time, std::min(update_.played_after, row.time)});
+    row.rank =
+        std::max({row.rank, is_own_date ? 0 : own.time, std::min(update_.played_after, row.time)});
     if (!repeats || !update_.claim) return;
     // The last first place may have saved once more, and will take that time as its rank.
     for (const Place& other : record_.rows) {
-      const bool pressed_later =
-          update_.pressed_by != 0 && other.generation > std::max(row.generation, record_.generation);
+      const bool pressed_later = update_.pressed_by != 0 &&
+                                 other.generation > std::max(row.generation, record_.generation);
       if (other.viewing != row.viewing && !other.restored && !pressed_later)
         row.rank = std::max(row.rank, other.time + 1);
     }

@@ -39,8 +39,9 @@ void make_harmless(PositionRecord& backed_up, const PositionRecord& held, Backup
     row.migrated = row.migrated && keeps_name;
     if (own) continue;
     // Only the order of its ranks holds here.
-    row.rank =
-        std::ranges::count_if(ranked, [&](const Place& other) { return std::pair(!other.restored, other.rank) < standing; });
+    row.rank = std::ranges::count_if(ranked, [&](const Place& other) {
+      return std::pair(!other.restored, other.rank) < standing;
+    });
     // This store's cap never saw it, and what that store saw hides no later save in this one.
     row.written = std::max(row.written, held.floor);
     const std::optional<Place> live = held.row_of(row.viewing);

@@ -41,7 +41,8 @@ Replicas diverged(Random& random, bool reach_the_cap) {
     const PositionRecord read = replicas.at(random_below(random, replicas.size()));
     const PlaceUpdate save = any_save(random, now, reach_the_cap ? writes : 6);
     PositionRecord write = accepted(read, save).value_or(PositionRecord());
-    if (random_below(random, 3) == 0) write = own_change(read.row_of(save.place.viewing), true, save);
+    if (random_below(random, 3) == 0)
+      write = own_change(read.row_of(save.place.viewing), true, save);
     if (random_below(random, writes) == 0) write = erasure_at(now / 2);
     for (PositionRecord& replica : replicas) {
       if (random_below(random, 2) == 0) replica = convoy::merged(replica, write);

@@ -72,7 +72,8 @@ TEST_F(Operations, ARestoreBringsBackALaterSaveOfTheViewingThatOwnsThePosition) 
   OperatedStore other(1, 2);
   other.write(key(1), record(1, 500));
   other.restore(cluster.back_up());
-  EXPECT_EQ(other.read(key(1)).record.value().places(), merged(record(1, 500), record(2, 7)).places());
+  EXPECT_EQ(other.read(key(1)).record.value().places(),
+            merged(record(1, 500), record(2, 7)).places());
   EXPECT_EQ(other.places(key(1)), std::vector<Frame>{7});
 }
 

@@ -122,7 +122,8 @@ void PlaceJudge::check_first(const Place& first) {
 }
 
 // Their writes crossed. Then two presses must be too close for their dates to tell, and a press may
-// overtake a save of an earlier press, as it would have if it had come first, but not the one before that.
+// overtake a save of an earlier press, as it would have if it had come first, but not the one
+// before that.
 bool PlaceJudge::is_tie(const Viewing& first, const Lead& lead) const {
   const auto crosses = [&](const Write& write) {
     return write.informed < lead.known && !precedes(write.ended, lead.save.sent);
@@ -132,7 +133,8 @@ bool PlaceJudge::is_tie(const Viewing& first, const Lead& lead) const {
   };
   return std::ranges::any_of(first.writes | std::views::values, crosses) &&
          (lead.save.played - first.sent_play <= lead.save.doubt + kClockError ||
-          ((!lead.save.entitled || first.pressed_at > lead.save.pressed) && std::ranges::none_of(leads_, follows)));
+          ((!lead.save.entitled || first.pressed_at > lead.save.pressed) &&
+           std::ranges::none_of(leads_, follows)));
 }
 
 void PlaceJudge::check_order(const Offers& offers) {
@@ -165,7 +167,8 @@ bool PlaceJudge::is_older(const Place& place, const Place& other) const {
   if (place.foreign || other.foreign) return !other.foreign;
   if (right_clocks_)
     return latest_date(place) < other.first.played - other.first.doubt - kClockError;
-  return !other.first.paused && precedes(other.answered, asked_) && !place.unanswered_since && place.answered < other.first.sent;
+  return !other.first.paused && precedes(other.answered, asked_) && !place.unanswered_since &&
+         place.answered < other.first.sent;
 }
 
 void PlaceJudge::check_played(const Listing& listing) {

@@ -45,8 +45,8 @@ void PlaceJudge::on_sent(Id id, const wire::Save& save, Duration doubt) {
                                                      .sent = ++clock_,
                                                      .played = viewing.played,
                                                      .pressed = viewing.pressed_at,
-.doubt = doubt,
-.paused = save.paused_ago.has_value(),
+                                                     .doubt = doubt,
+                                                     .paused = save.paused_ago.has_value(),
                                                      .entitled = save.claim || save.pressed_ago,
                                                      .runs = save.runs};
   const Frame play = std::min(save.played.value_or(kGlance), kGlance);
@@ -121,7 +121,8 @@ void PlaceJudge::on_stored(Id id, std::uint64_t sequence, bool first) {
   for (std::size_t index = 0; index + 1 < save.runs.size() && !(may_refuse_ && overtaken);
        index += 2)
     played_.try_emplace({save.runs[index], save.runs[index + 1]}, now);
-  if (first || (save.entitled && !overtaken && !was_overtaken(id, save))) leads_.push_back({id, save, now, first});
+  if (first || (save.entitled && !overtaken && !was_overtaken(id, save)))
+    leads_.push_back({id, save, now, first});
   if (!first) return;
   if (last_first_ != 0 && last_first_ != id) ++counts_.takeovers;
   last_first_ = id;

@@ -164,7 +164,7 @@ class PlaceJudge {
 
   const World& world_;
   Moment clock_ = 0;
-  Moment asked_ = 0;  // For the listing in hand.
+  Moment asked_ = 0;      // For the listing in hand.
   Moment answering_ = 0;  // The call whose answer an edge has in hand.
   std::map<Id, Viewing> viewings_;
   std::map<Frame, Place> places_;

@@ -8,7 +8,8 @@
 namespace convoy::testing {
 
 bool PlaceJudge::is_pushed_out(const Place& place, const Offers& offers) const {
-  const bool real = place.least_play >= kGlance || precedes(viewings_.at(place.viewing).real, asked_);
+  const bool real =
+      place.least_play >= kGlance || precedes(viewings_.at(place.viewing).real, asked_);
   const Offers rivals = rivals_of(place, offers);
   // Places become fewer only when a viewing that has one continues from another's.
   const auto joins_two = [this](const Place* rival) {
@@ -44,10 +45,12 @@ PlaceJudge::Offers PlaceJudge::rivals_of(const Place& place, const Offers& offer
     const bool offered = std::ranges::count(offers, &other) != 0;
     const auto viewing = viewings_.find(other.viewing);
     if (other.viewing == place.viewing || (other.shown == 0 && !offered) ||
-        (precedes(other.gone, since) && !(offered && other.glance)) || (!offered && other.shown < erased_))
+        (precedes(other.gone, since) && !(offered && other.glance)) ||
+        (!offered && other.shown < erased_))
       continue;
     // A restore only adds.
-    if (other.foreign && other.shown == 0 && place.shown != 0 && !place.glance && !has_newcomer) continue;
+    if (other.foreign && other.shown == 0 && place.shown != 0 && !place.glance && !has_newcomer)
+      continue;
     if (viewing == viewings_.end() || !precedes(viewing->second.erased, since))
       rivals.push_back(&other);
   }

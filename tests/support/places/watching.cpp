@@ -34,9 +34,10 @@ std::string describe(const PositionRecord& record) {
     text += fmt::format(" {}{}", place.frame, place.glance ? "g" : "");
   if (!spdlog::should_log(spdlog::level::trace)) return text;
   for (const Place& row : record.rows) {
-    text += fmt::format("\n    {} at {}: browser {}, sequence {}, time {}, rank {}, play {}+{}{}{}", row.viewing,
-                        row.frame, row.client, row.sequence, row.time, row.rank, row.played, row.inherited,
-                        row.is_left() ? ", left" : "", row.pushed_out ? ", out" : "");
+    text += fmt::format("\n    {} at {}: browser {}, sequence {}, time {}, rank {}, play {}+{}{}{}",
+                        row.viewing, row.frame, row.client, row.sequence, row.time, row.rank,
+                        row.played, row.inherited, row.is_left() ? ", left" : "",
+                        row.pushed_out ? ", out" : "");
   }
   return text;
 }
@@ -47,7 +48,8 @@ PositionStore::Callback PlaceJudge::watch(const PositionStore::Request& request,
                                           PositionStore::Callback done) {
   const Moment asked = ++clock_;
   const Id writer = writer_of(request);
-  if (writer != 0) viewings_[writer].writes[asked] = {.informed = answering_ != 0 ? answering_ : asked};
+  if (writer != 0)
+    viewings_[writer].writes[asked] = {.informed = answering_ != 0 ? answering_ : asked};
   spdlog::debug("{} #{} is {}", world_.now().time_since_epoch() / 1us, asked,
                 request.written ? fmt::format("a write of {}", writer) : "a read");
   return [=, this, done = std::move(done)](Time now, const PositionStore::Result& result) {
