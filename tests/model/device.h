@@ -47,6 +47,7 @@ class Device : public LinkHandler, public Actor, private PlayerHost, private Vie
   bool admitted() const { return viewing_ != 0; }
   bool connected() const { return admitted() && link_ready_; }
   Frame saved_first() const { return acknowledged_.position; }
+  bool is_stored() const { return !saver_.value().unsettled(); }
   bool playing() const { return playing_; }
   std::uint64_t times_superseded() const { return times_superseded_; }
 

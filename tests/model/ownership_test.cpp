@@ -125,12 +125,15 @@ class Race {
     world_.run_for(apart);
     play(devices_[2], same_edge ? "e1" : "e2");
     const Time began = world_.now();
-    run_until([&] { return is_saved(devices_[1]) && is_saved(devices_[2]); });
+    // The earlier press may give way to the later, and is then kept behind it.
+    run_until([&] { return devices_[1].is_stored() && devices_[2].is_stored(); });
+    EXPECT_TRUE(is_saved(devices_[2]) || (apart < 5ms && is_saved(devices_[1])));
     EXPECT_LT((world_.now() - began) / 1ms, (14 * distance + 300ms) / 1ms);
     EXPECT_EQ(judge_.problems(), std::vector<std::string>());
     std::uint64_t writes = 0;
     for (const Site& site : sites_) writes += site.writes;
-    EXPECT_EQ(writes, judge_.counts().sent);
+    // One that overtakes a device which plays says so first, and may have to write once more.
+    EXPECT_LE(writes, 3 * judge_.counts().sent);
   }
 
   // The save comes before its edge has heard any replica.

@@ -177,10 +177,11 @@ class Decision {
     const bool is_dated = repeats_pause(own_, update_);
     if (!is_first && earliest < stated && !is_dated) row.time = std::max(earliest, row.rank);
     for (const Place& other : record_.rows) {
-      const WallTime now = update_.now + kClockError / 1us;
-      const bool came_since = stated < other.time && other.time <= now;
-      const bool came_before = (!is_dated && other.clock != 0 && other.clock < earliest) ||
-                               (!row.paused && other.clock > now);
+      const bool is_ahead = other.clock > update_.now + kClockError / 1us;
+      const WallTime latest = is_ahead ? update_.now : std::max(update_.now, other.clock);
+      const bool came_since = stated < other.time && other.time <= latest;
+      const bool came_before =
+          (!is_dated && other.clock != 0 && other.clock < earliest) || (!row.paused && is_ahead);
       const bool follows = !came_since && (is_playing() || came_before);
       if (follows && other.viewing != row.viewing && !other.restored)
         row.time = std::max(row.time, other.time + 1);
@@ -286,7 +287,7 @@ bool holds(const PositionRecord& answer, const PlaceUpdate& update) {
 
 bool changes_offers(const PositionRecord& next, const PositionRecord& answer) {
   const auto state = [](const Place& row) {
-    return std::tuple(row.viewing, row.is_left(), row.pushed_out, row.is_glance());
+    return std::tuple(row.viewing, row.time, row.is_left(), row.pushed_out, row.is_glance());
   };
   return answer.rows.size() > 2 * kMostRows ||
          !std::ranges::equal(next.rows, answer.places(), {}, state, state) ||
@@ -297,7 +298,7 @@ bool changes_offers(const PositionRecord& next, const PositionRecord& answer) {
 bool improves(const PositionRecord& next, const PositionRecord& answer, const PlaceUpdate& update) {
   const Place own = answer.row_of(update.place.viewing).value_or(Place());
   const Place better = next.row_of(own.viewing).value_or(own);
-  if (next.progress != answer.progress || better.time != own.time) return true;
+  if (next.progress != answer.progress) return true;
   // Its rank could lose to a disk from before a loss, to a claim that has failed, or to a save that
   // has crossed its own claim.
   WallTime rival = std::max(update.intact_since, answer.claimed);

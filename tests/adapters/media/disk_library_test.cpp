@@ -229,6 +229,19 @@ TEST_F(DiskLibraryTest, AMissingFolderIsAnObstacleAndProvesNoLectureAbsent) {
 }
 
 // The folder was written by `convoy ingest` of release 0.2.0, and must never be made again.
+TEST(Lecture, KeepsTheCutFromBeforeItsFirstChange) {
+  Lecture lecture{.recording = {.frames = 1000, .renditions = {{.salt = 5}}}, .trim = {0, 850}};
+  const auto edit = [&](const std::function<void()>& change) {
+    const Lecture before = lecture;
+    change();
+    lecture.follow(before, 0);
+    return decode_lecture(1, encode(lecture)).info().first_cut;
+  };
+  EXPECT_EQ(edit([&] { lecture.title = "Week 1"; }), RecordingCut());
+  EXPECT_EQ(edit([&] { lecture.trim = {}; }), (RecordingCut{5, 0, 850}));
+  EXPECT_EQ(edit([&] { lecture.recording.renditions[0].salt = 6; }), (RecordingCut{5, 0, 850}));
+}
+
 TEST_F(DiskLibraryTest, PlaysAndEditsALectureOfFormat1) {
   fs::copy(FORMAT_1_FOLDER, scratch / "media", fs::copy_options::recursive);
   const LectureId id = kFirstIngestedLecture;

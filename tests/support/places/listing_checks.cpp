@@ -11,8 +11,6 @@ namespace {
 
 // Edges read the store's clock across a network, so their dates differ by this much.
 constexpr Duration kClockError = 3ms;
-// A save whose stamp shows no longer a wait may be dated by its arrival.
-constexpr Duration kUnnoticedWait = promise::kRecovery;
 
 }  // namespace
 
@@ -117,24 +115,28 @@ void PlaceJudge::check_first(const Place& first) {
       return complain(fmt::format("{} is first, though {} was, and played {} ms later", first.frame,
                                   lead.save.frame, behind / 1ms));
     }
-    counts_.ties += lead.lapsed ? 1 : 0;
+    counts_.ties += lead.lapsed && lead.known < asked_ ? 1 : 0;
   }
 }
 
-// Their writes crossed. Then two presses must be too close for their dates to tell, and a press may
-// overtake a save of an earlier press, as it would have if it had come first, but not the one
-// before that.
+// Their writes crossed. Then they must have played too close together for their dates to tell, or
+// within one save's time if a third crossed them too. Or a press overtakes the save of an earlier
+// one, as it would have if it had come first, but not the save before that.
 bool PlaceJudge::is_tie(const Viewing& first, const Lead& lead) const {
-  const auto crosses = [&](const Write& write) {
-    return write.informed < lead.known && !precedes(write.ended, lead.save.sent);
+  const auto has_crossed = [&](const Viewing& viewing) {
+    return std::ranges::any_of(viewing.writes | std::views::values, [&](const Write& write) {
+      return write.informed < lead.known && !precedes(write.ended, lead.save.sent);
+    });
   };
   const auto follows = [&](const Lead& next) {
     return next.viewing == lead.viewing && next.was_first && next.save.sent > lead.known;
   };
-  return std::ranges::any_of(first.writes | std::views::values, crosses) &&
-         (lead.save.played - first.sent_play <= lead.save.doubt + kClockError ||
-          ((!lead.save.entitled || first.pressed_at > lead.save.pressed) &&
-           std::ranges::none_of(leads_, follows)));
+  if (!has_crossed(first)) return false;
+  const bool three = std::ranges::count_if(viewings_ | std::views::values, has_crossed) > 2;
+  const Duration doubt = lead.save.doubt + (three ? promise::kLongestSave : kClockError);
+  return lead.save.played - first.sent_play <= doubt ||
+         ((!lead.save.entitled || first.pressed_at > lead.save.pressed) &&
+          std::ranges::none_of(leads_, follows));
 }
 
 void PlaceJudge::check_order(const Offers& offers) {
@@ -157,7 +159,7 @@ Time PlaceJudge::latest_date(const Place& place) const {
     const Place& sent = places_.at(frame);
     const Duration wait =
         std::max(sent.longest_wait, world_.now() - sent.unanswered_since.value_or(world_.now()));
-    latest = std::max(latest, sent.played + std::min(wait, kUnnoticedWait));
+    latest = std::max(latest, sent.played + std::min(wait, sent.unnoticed_wait));
   }
   return latest + kClockError;
 }

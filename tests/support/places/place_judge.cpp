@@ -78,6 +78,8 @@ void PlaceJudge::on_sent(Id id, const wire::Save& save, Duration doubt) {
   }
   place.played = viewing.played;
   place.sequence = save.sequence;
+  place.unnoticed_wait =
+      std::max<Duration>(place.unnoticed_wait, save.stamp_ago ? promise::kRecovery : 24h);
   place.unanswered_since = place.unanswered_since.value_or(world_.now());
 }
 
@@ -151,7 +153,7 @@ void PlaceJudge::on_erasure_began() {
     place.least_play = 0;
   }
   for (auto& [id, viewing] : viewings_) {
-    const bool dated = !has_foreign_ && viewing.pressed_at + promise::kRecovery < world_.now();
+    const bool dated = restoring_ == 0 && viewing.pressed_at + promise::kRecovery < world_.now();
     viewing.condemned = right_clocks_ && (viewing.press_answered || dated);
     viewing.real = 0;
     for (auto& [frame, inherited] : viewing.sources) inherited.reset();
@@ -169,7 +171,8 @@ void PlaceJudge::on_erasure_ended() {
 void PlaceJudge::on_foreign_restore(const std::vector<Frame>& frames) {
   for (const Frame frame : frames)
     places_.try_emplace(frame, Place{.viewing = frame, .frame = frame, .foreign = true});
-  may_refuse_ = has_foreign_ = true;
+  may_refuse_ = true;
+  restoring_ = ++clock_;
 }
 
 void PlaceJudge::on_listing(Moment asked, const Listing& listing) {
@@ -219,7 +222,10 @@ void PlaceJudge::note_offers(const Listing& listing) {
       source.replaced = now;
   }
   for (auto& [frame, place] : places_) {
-    const Moment known = place.foreign ? place.shown : place.settled;
+    // Under wrong clocks, its edge may yet have to correct its date.
+    const Moment known = place.foreign                              ? place.shown
+                         : right_clocks_ || !place.unanswered_since ? place.settled
+                                                                    : 0;
     if (place.gone == 0 && precedes(known, asked_) && place.shown < asked_) place.gone = now;
   }
 }

@@ -95,6 +95,7 @@ class PlaceJudge {
     std::uint64_t sequence = 0;
     std::optional<Time> unanswered_since;
     Duration longest_wait{};
+    Duration unnoticed_wait{};  // It may be dated by its arrival if it took no longer.
     Moment answered = 0;
 
     Moment stored = 0;    // It was acknowledged or offered.
@@ -170,10 +171,10 @@ class PlaceJudge {
   std::map<Frame, Place> places_;
   std::vector<Lead> leads_;
   std::map<PlayedRun, Moment> played_;
-  Moment erased_ = 0;  // The latest erasure ended. What was sent earlier may be gone.
+  Moment erased_ = 0;     // The latest erasure ended. What was sent earlier may be gone.
+  Moment restoring_ = 0;  // The latest restore of another store began.
   bool erasing_ = false;
   bool may_refuse_ = false;
-  bool has_foreign_ = false;
   bool right_clocks_ = true;
   Id last_first_ = 0;
   Counts counts_;

@@ -31,15 +31,17 @@ bool PlaceJudge::is_pushed_out(const Place& place, const Offers& offers) const {
 PlaceJudge::Offers PlaceJudge::rivals_of(const Place& place, const Offers& offers) const {
   const Moment last_seen = place.shown != 0 ? place.shown : place.first.sent;
   Moment since = last_seen;
-  // A newcomer whose write crossed others chose among the places that its edge had read.
-  for (const Place* offer : offers) {
-    if (offer->foreign || offer->shown != 0) continue;
-    for (const Write& write : viewings_.at(offer->viewing).writes | std::views::values) {
+  // A write that crossed others chose among the places that its edge had read.
+  for (const auto& [id, viewing] : viewings_) {
+    if (id != place.viewing && std::ranges::count(offers, id, &Place::viewing) == 0) continue;
+    for (const Write& write : viewing.writes | std::views::values) {
       if (!precedes(write.ended, last_seen)) since = std::min(since, write.informed);
     }
   }
-  const bool has_newcomer = std::ranges::any_of(
-      offers, [](const Place* offer) { return !offer->foreign && offer->shown == 0; });
+  const bool has_newcomer = std::ranges::any_of(offers, [this](const Place* offer) {
+    return !offer->foreign && !offer->glance &&
+           !precedes(viewings_.at(offer->viewing).real, restoring_);
+  });
   Offers rivals;
   for (const auto& [frame, other] : places_) {
     const bool offered = std::ranges::count(offers, &other) != 0;

@@ -160,9 +160,10 @@ std::optional<PositionRecord> Saves::routine_write(Time now, DatedSave& dated, b
 std::optional<PositionRecord> Saves::decide(Time now, DatedSave& dated,
                                             const PositionStore::Result& result) {
   PlaceUpdate& update = update_for(now, dated);
-  update.now = store_.clock(now, key_);
+  // A step of the clocks since the save came is no time that has passed.
+  update.now = dated.came + (now - std::min(dated.received, now)) / 1us;
   if (result.intact_since != Time::min())
-    update.intact_since = before(update.now, now - std::min(result.intact_since, now));
+    update.intact_since = before(store_.clock(now, key_), now - std::min(result.intact_since, now));
   return result.record ? accepted(*result.record, update) : accepted({}, update);
 }
 
