@@ -216,7 +216,7 @@ class Rows : public ::testing::Test {
   }
   PlaceUpdate press(std::uint64_t viewing, Frame frame, std::uint16_t played = kGlanceFrames,
                     std::optional<Frame> from = {}) {
-    const PlaceUpdate save = claim(viewing, frame, played, from);
+    PlaceUpdate save = claim(viewing, frame, played, from);
     apply(save);
     return save;
   }
