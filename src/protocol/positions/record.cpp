@@ -6,9 +6,10 @@
 namespace convoy {
 namespace {
 
+// The time comes before `written`, as a note on a row may be made before its date is corrected.
 auto version_of(const Place& row) {
   return std::tuple(row.viewing, row.sequence, row.frame != kNoPosition, !row.restored,
-                    !row.migrated, row.frame, row.written, row.time, row.pushed_out, row.paused,
+                    !row.migrated, row.frame, row.time, row.written, row.pushed_out, row.paused,
                     row.client, row.clock, row.from, std::string_view(row.later));
 }
 

@@ -175,7 +175,9 @@ class Decision {
     const WallTime stated = update_.place.time;
     const WallTime earliest = stated - std::min<WallTime>(stated, update_.held_up / 1us);
     const bool is_dated = repeats_pause(own_, update_);
-    if (!is_first && earliest < stated && !is_dated) row.time = std::max(earliest, row.rank);
+    const bool repeats = own_ && own_->sequence == row.sequence;
+    if (!is_first && earliest < stated && !is_dated)
+      row.time = repeats ? own_->time : std::max(earliest, row.rank);
     for (const Place& other : record_.rows) {
       const bool is_ahead = other.clock > update_.now + kClockError / 1us;
       const WallTime latest = is_ahead ? update_.now : std::max(update_.now, other.clock);
