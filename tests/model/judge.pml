@@ -15,6 +15,9 @@ hidden byte j; hidden byte is_kept; hidden byte reals; hidden byte newcomers; hi
 
 #define OFFER(v) save[ROW(SEEN, v).sequence]
 #define IS_REAL(k) (save[k].real || save[save[k].source].real || save[save[save[k].source].source].real)
+#define SOURCE_OF(v) save[OFFER(v).source].viewing
+#define REPLACES(v) (OFFER(v).source != 0 && shown[SOURCE_OF(v)] == OFFER(v).source && \
+                     shown_real[SOURCE_OF(v)] && !offered[SOURCE_OF(v)])
 #define IS_FOREIGN(v) (RESTORE && v == FOREIGN)
 
 inline forget_what_was_promised() {
@@ -24,15 +27,16 @@ inline forget_what_was_promised() {
 
 /*
  * A write that was decided before a routine save, and is still on its way, has crossed that save.
- * It must still have played after the one before, if the edge knew of that.
+ * It must still have played after the one before, if the edge knew of that, and unless it is
+ * the second write of a save that had crossed that one too.
  */
 inline acknowledge(k) {
   told = told | (1 << k);
   RAISE(stored[ME], k);
   EACH(v) {
     count = 0;
-    EACH_SAVE(j) { count = count || (save[j].viewing == v && save[j].state == WRITING) }
-    RAISE(bar[v], (first != ME || v == ME -> 0 : (count && !S.entitled -> (S.unread -> 0 : led[ME]) : S.played_until)))
+    EACH_SAVE(j) { RAISE(count, (save[j].viewing == v && save[j].state == WRITING -> 1 + save[j].rewrites : 0)) }
+    RAISE(bar[v], (first != ME || v == ME -> 0 : (count && !S.entitled -> (S.unread || count > 1 -> 0 : led[ME]) : S.played_until)))
   }
   RAISE(led[ME], (first == ME -> S.played_until : 0))
 }
@@ -43,13 +47,13 @@ inline judge_pushing_out(x) {
   EACH(w) {
     count = count + offered[w]; reals = reals + IS_REAL_OFFER(SEEN, w);
     crowd = crowd + (IS_REAL_OFFER(SEEN, w) && browser[w] == browser[x]);
-    newcomers = newcomers + (IS_REAL_OFFER(SEEN, w) && !shown_real[w] && !IS_FOREIGN(w) &&
-                             (out[w] == 0 || save[out[w]].played_until < OFFER(w).played_until))
+    newcomers = newcomers + (IS_REAL_OFFER(SEEN, w) && !shown_real[w] && !IS_FOREIGN(w) && !REPLACES(w) &&
+                             (w == first || out[w] == 0 || save[out[w]].played_until < OFFER(w).played_until))
   }
   if
   :: !IS_REAL(stored[x]) && !shown_real[x] -> assert(count >= PLACES)
   :: else ->
-    assert(reals == PLACES && (newcomers > 0 || !shown_real[x]));
+    assert(reals == PLACES && (newcomers > 0 || !shown_real[x] || crossing));
     EACH(v) {
       count = (browser[v] == browser[x]);
       EACH(w) { count = count + (IS_REAL_OFFER(SEEN, w) && browser[w] == browser[v]) }

@@ -115,11 +115,16 @@ inline read_and_decide(k) {
   look(); decide(k);
   if
   :: refused -> finish(k)
-  :: else -> S.state = WRITING; keep(k)
+  :: else ->
+    announce();
+    if
+    :: announces
+    :: else -> S.state = WRITING; keep(k)
+    fi
   fi
 }
 
-/* An answer is a quorum's read. A claim that is not first gets a ticket. */
+/* An answer is a quorum's read. A claim that is not first gets a ticket, unless it gives way. */
 inline answer(k) {
   check_that_it_holds(k);
   decide(k); compare(k);
@@ -129,7 +134,7 @@ inline answer(k) {
   :: else ->
     look(); offer(SEEN);
     if
-    :: first == ME || !S.entitled || S.paused ->
+    :: first == ME || !IS_CLAIM || (first != NOBODY && GIVES_WAY(ROW(SEEN, first))) ->
       acknowledge(k);
       if
       :: k == last[ME] && saves < SAVES ->
@@ -144,7 +149,7 @@ inline answer(k) {
 
 inline cross(k) {
   crossing = S.crossed;
-  EACH_SAVE(c) { save[c].crossed = save[c].crossed || (BROWSERS && c != k && save[c].state == WRITING) }
+  EACH_SAVE(c) { save[c].crossed = save[c].crossed || (PLACES < VIEWINGS && SAVES > 3 && c != k && save[c].state == WRITING) }
 }
 
 inline advance(k) {

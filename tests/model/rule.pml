@@ -10,7 +10,7 @@ typedef Record { Row row[VIEWINGS]; byte generation; byte floor; byte play };
 
 /* The store has the copies of each row that no other covers, and what each save played. */
 #define COPIES 4
-Row copies[VIEWINGS * COPIES]; byte generation; byte lowest; byte play[SAVES + 1];
+Row copies[VIEWINGS * COPIES]; byte generation; byte lowest; byte claimed; byte play[SAVES + 1];
 #define COPY(v, c) copies[(v) * COPIES + (c)]
 Record write[SAVES + 1];
 
@@ -25,6 +25,7 @@ hidden byte v; hidden byte w; hidden byte c; hidden byte d; hidden byte count; h
 hidden byte newest; hidden byte loser; hidden byte weakest; hidden byte weakness; hidden byte room;
 hidden byte written; hidden byte source; hidden byte overtakes; hidden byte leader;
 hidden byte refused; hidden byte held; hidden byte improves; hidden byte earlier;
+hidden byte announces;
 hidden byte offered[VIEWINGS + 1]; hidden byte offered_before[VIEWINGS + 1];
 
 inline copy(to, other) {
@@ -47,7 +48,7 @@ inline keep(k) {
 
 /* Merging. */
 
-#define VERSION(a) (((a.sequence * 256 + a.written) * 256 + a.time) * 2 + a.pushed_out)
+#define VERSION(a) (((a.sequence * 256 + a.time) * 256 + a.written) * 2 + a.pushed_out)
 #define COVERS(a, b) (VERSION(a) >= VERSION(b) && a.rank >= b.rank && a.generation >= b.generation && \
   a.real >= b.real && a.written >= b.written && a.since >= b.since && a.left >= b.left)
 #define OUTLASTS(a, by) (a.generation >= generation && MAX(a.written, a.generation) >= by)
@@ -215,6 +216,11 @@ inline offer(r) {
 #define OWN ROW(SEEN, ME)
 #define PLAYED_AFTER (S.entitled -> (BUG == LEAD_BY_ARRIVAL -> clock + 1 : S.played_until) : 0)
 #define REPEATS (OWN.sequence == k)
+#define REPEATS_PAUSE(a) (a.frame == S.frame && a.paused && S.paused && PLAYED_AFTER <= a.time)
+#define MAY_RENEW (OWN.frame == S.frame && !REPEATS_PAUSE(OWN))
+#define IS_CLAIM (S.entitled && !S.paused)
+#define PRESSED_LATER(a) (a.generation > MAX(S.pressed, generation))
+#define GIVES_WAY(a) (IS_CLAIM && !a.paused && !a.restored && PRESSED_LATER(a))
 
 inline note_pushed_out() {
   offer(NEXT);
@@ -233,8 +239,7 @@ inline move(one, k) {
   copy(own, nothing);
   own.sequence = k; own.frame = S.frame; own.generation = S.pressed; own.written = written;
   own.real = S.real; own.paused = S.paused;
-  own.time = (one.frame == S.frame && one.paused && S.paused && PLAYED_AFTER <= one.time
-              -> one.time : MAX(S.played_until, one.time));
+  own.time = (REPEATS_PAUSE(one) -> one.time : MAX(S.played_until, one.time));
   own.pushed_out = (one.frame == S.frame && one.pushed_out);
   own.since = (BUG == REVIVE_ON_A_RETRY -> k : 0);
   join(one, own)
@@ -261,8 +266,8 @@ inline continue_from(k) {
   if
   :: source != NOBODY && VISIBLE(NEXT, source) ->
     ROW(NEXT, source).left = ROW(NEXT, source).sequence + 1; ROW(NEXT, source).written = written;
-    RAISE(NEW.time, ROW(NEXT, source).time + 1);
-    NEW.since = (OWN.sequence != 0 -> k : NEW.since)
+    RAISE(NEW.time, (ROW(NEXT, source).restored -> 0 : ROW(NEXT, source).time + 1));
+    NEW.since = (MAY_RENEW -> k : NEW.since)
   :: else -> source = NOBODY
   fi
 }
@@ -274,27 +279,34 @@ inline lead(k) {
   EACH(v) { RAISE(NEW.rank, (v != ME && !ROW(NEXT, v).restored -> ROW(NEXT, v).rank + 1 : 0)) }
 }
 
+inline stay_first(k) {
+  RAISE(NEW.rank, (BUG == KEEP_THE_RANK_OF_THE_PRESS || (REPEATS && S.entitled) -> 0 : OWN.time));
+  RAISE(NEW.rank, MIN(PLAYED_AFTER, NEW.time));
+  EACH(v) {
+    RAISE(NEW.rank, (REPEATS && IS_CLAIM && v != ME && !ROW(NEXT, v).restored && !PRESSED_LATER(ROW(NEXT, v))
+                     -> ROW(NEXT, v).time + 1 : 0))
+  }
+  RAISE(NEW.time, (REPEATS && IS_CLAIM -> NEW.rank : 0))
+}
+
 inline save_row(k) {
   find_first(NEXT); leader = first; source = NOBODY;
-  overtakes = leader != ME && (leader == NOBODY || PLAYED_AFTER > FIRST.time);
+  overtakes = leader != ME && (leader == NOBODY || (PLAYED_AFTER > FIRST.time && !GIVES_WAY(FIRST)));
   move(NEW, k);
   RAISE(NEW.generation, generation);
   if
   :: OWN.sequence == 0 && !overtakes && NEW.time < lowest ->
-    NEW.pushed_out = 1; NEW.left = (S.stored_before -> k + 1 : 0)
+    NEW.pushed_out = 1; NEW.left = (!S.paused || (S.stored_before && !S.entitled) -> k + 1 : 0)
   :: else
   fi;
   NEW.real = NEW.real || (OWN.sequence == 0 && lowest != 0 && S.stored_before);
-  NEW.since = (!REPEATS && overtakes -> (OWN.sequence != 0 -> k : 0) : NEW.since);
+  NEW.since = (!REPEATS && overtakes && MAY_RENEW -> k : NEW.since);
   NEW.pushed_out = NEW.pushed_out && !overtakes;
   if
   :: VISIBLE(NEXT, ME) ->
     if :: !REPEATS -> continue_from(k) :: else fi;
-    RAISE(NEW.time, generation + 1);
     if
-    :: leader == ME ->
-      RAISE(NEW.rank, (BUG == KEEP_THE_RANK_OF_THE_PRESS -> 0 : OWN.time));
-      RAISE(NEW.rank, MIN(PLAYED_AFTER, NEW.time))
+    :: leader == ME -> stay_first(k)
     :: leader != ME && (overtakes || ROW(NEXT, leader).restored || source == leader) -> lead(k)
     :: else
     fi
@@ -332,7 +344,7 @@ inline cap() {
 }
 
 inline take_up_the_read(since) {
-  written = MAX(since, MAX(generation, lowest) + 1);
+  written = MAX(since, MAX(MAX(generation, claimed), lowest) + 1);
   EACH(v) {
     copy(ROW(NEXT, v), ROW(SEEN, v));
     RAISE(written, (ROW(SEEN, v).restored -> 0 : ROW(SEEN, v).time) + 1);
@@ -357,6 +369,14 @@ inline decide(k) {
 #endif
 }
 
+/* Whoever takes the lead from a device that may be playing says so first. */
+inline announce() {
+  find_first(SEEN); leader = first; find_first(NEXT);
+  announces = leader != NOBODY && !ROW(SEEN, leader).paused && !ROW(SEEN, leader).restored &&
+              first != NOBODY && first != leader && FIRST.rank > MAX(claimed, generation);
+  RAISE(claimed, (announces -> FIRST.rank : 0))
+}
+
 /* A cap that is under way may take a row that others follow. */
 inline check_that_it_holds(k) {
   look(); held = OWN.sequence >= k;
@@ -368,16 +388,16 @@ inline check_that_it_holds(k) {
 }
 
 /* Whether what was decided of an answer is worth another write. */
-#define STATE(r, v) (VISIBLE(r, v) * 4 + ROW(r, v).pushed_out * 2 + ROW(r, v).real)
+#define STATE(r, v) (ROW(r, v).time * 8 + VISIBLE(r, v) * 4 + ROW(r, v).pushed_out * 2 + ROW(r, v).real)
 inline compare(k) {
   offer(SEEN); leader = first;
   EACH(v) { offered_before[v] = offered[v] }
   offer(NEXT);
-  improves = first != leader || (record[NEXT].play > play[k]); earlier = 0;
+  improves = first != leader || (record[NEXT].play > play[k]); earlier = claimed;
   EACH(v) {
     improves = improves || offered[v] != offered_before[v] ||
                (ROW(NEXT, v).sequence != 0 && STATE(NEXT, v) != STATE(SEEN, v));
-    RAISE(earlier, (v != ME && S.entitled && !S.paused && !ROW(SEEN, v).restored -> ROW(SEEN, v).time + 1 : 0))
+    RAISE(earlier, (v != ME && IS_CLAIM && !ROW(SEEN, v).restored -> ROW(SEEN, v).time + 1 : 0))
   }
   improves = improves || (leader == ME && OWN.rank < earlier && NEW.rank > OWN.rank)
 }
