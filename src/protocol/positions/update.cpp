@@ -104,8 +104,7 @@ class Decision {
     if (!own && !overtakes && !is_playing() && row.time < record_.floor) mind_the_floor(row);
     if (!own && record_.floor != 0 && update_.stored_before) row.inherited = kGlanceFrames;
     const bool asks = update_.from == row.frame;
-    if (!repeats && stays() && (asks || (overtakes && !repeats_pause(own, update_))))
-      row.since = row.sequence;
+    if (!repeats && stays() && (asks || (overtakes && is_new_play()))) row.since = row.sequence;
     if (overtakes || asks) row.pushed_out = false;
     if (asks && !own) row.left = 0;
 
@@ -125,6 +124,15 @@ class Decision {
 
   bool stays() const { return own_ && own_->frame == update_.place.frame; }
   bool is_playing() const { return !update_.place.paused && update_.held_up == 0s; }
+
+  // A pause that is repeated is none, unless it is later than whatever has continued from it.
+  bool is_new_play() const {
+    const auto is_later = [&](const Place& other) {
+      return other.viewing != update_.place.viewing && other.time >= update_.played_after;
+    };
+    return !repeats_pause(own_, update_) ||
+           (own_ && own_->is_left() && std::ranges::none_of(record_.rows, is_later));
+  }
 
   bool plays_after(const Place& first) const {
     return update_.played_after > first.time && !gives_way(update_, record_);

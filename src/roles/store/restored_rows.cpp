@@ -45,7 +45,9 @@ void make_harmless(PositionRecord& backed_up, const PositionRecord& held, Backup
     // This store's cap never saw it, and what that store saw hides no later save in this one.
     row.written = std::max(row.written, held.floor);
     const std::optional<Place> live = held.row_of(row.viewing);
-    if (live && !live->restored && row.sequence < live->sequence) row.left = 0;
+    if (!live || live->restored) continue;
+    row.restored = false;
+    if (row.sequence < live->sequence) row.left = 0;
   }
   // Only one of the two is kept, and neither list may have replaced the other.
   if (!keeps_name && held.old_places && backed_up.old_places) {
