@@ -1054,6 +1054,20 @@ TEST_F(Saving, ARoutineSaveCostsOneWriteAndAnyOtherReadsFirst) {
   EXPECT_THAT(places(), ElementsAre(2025, 500, 375));
 }
 
+TEST_F(Saving, AnOutageMakesSavesNoDearerAndNoMoreUrgent) {
+  Client& client = watch_and_save(100);
+  store.quorum = false;
+  save(client, 200);
+  for (const Frame position : {200, 300}) {
+    save(client, position);
+    EXPECT_EQ(store.urgency, PositionStore::Urgency::kRoutine);
+  }
+  store.quorum = true;
+  store.operations.clear();
+  save(client, 400);
+  EXPECT_EQ(store.operations[kAna], 1);
+}
+
 TEST_F(Saving, AVictimsSaveIsOneWrite) {
   Client& client = watch_and_save(100);
   wire::Play play{.lecture = 7, .frame = 200, .reason = wire::PlayReason::kRecover};

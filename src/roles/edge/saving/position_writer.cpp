@@ -70,8 +70,6 @@ void PositionWriter::submit(Time now, std::optional<PositionRecord> written) {
   if (written) {
     request.written = *std::move(written);
     ++writes_;
-  } else {
-    request.urgency = std::max(written_as_, PositionStore::Urgency::kSoon);
   }
   store_.submit(now, std::move(request),
                 std::bind_front(&PositionWriter::on_result, shared_from_this(), ++operations_));
@@ -107,7 +105,6 @@ void PositionWriter::on_result(std::uint64_t operation, Time now,
 
 void PositionWriter::fail(Time now, PositionStore::Failure failure) {
   failure_ = failure;
-  saves_.on_failure();
   // A stalled screen has no time to sit out the outage twice. An edge that was itself cut off gives
   // tickets for up to a save's time, so the save may have to be repeated.
   if (failure == PositionStore::Failure::kNoQuorum && waiting_ && holds_screen(*waiting_))

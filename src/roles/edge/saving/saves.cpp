@@ -147,10 +147,12 @@ PlaceUpdate& Saves::update_for(Time now, DatedSave& dated) {
 
 std::optional<PositionRecord> Saves::routine_write(Time now, DatedSave& dated, bool in_haste) {
   const wire::Save& save = dated.save;
+  const bool repeats = std::exchange(last_frame_, save.position) == save.position;
   // A date by the edge's own clock could pass an erasure or later saves.
   if (save.claim || save.pressed_ago || save.from || is_new() || store_.clock(now, key_) == 0)
     return std::nullopt;
-  const bool moves = known_ && known_->sequence < save.sequence && known_->frame != save.position;
+  const bool moves =
+      known_ && !repeats && known_->sequence < save.sequence && known_->frame != save.position;
   if (!moves && (!in_haste || !save.played || save.paused_ago)) return std::nullopt;
   const PlaceUpdate& update = update_for(now, dated);
   if (update.held_up != 0s && !in_haste) return std::nullopt;

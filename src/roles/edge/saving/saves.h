@@ -53,8 +53,6 @@ class Saves {
   // erased. The store's clock must be known.
   std::optional<PositionRecord> decide(Time now, DatedSave& dated,
                                        const PositionStore::Result& result);
-  // A write may or may not have been stored.
-  void on_failure() { known_.reset(); }
   // `saved`, `unsaved` or `ticket`. A quorum holds `record` after the save's update.
   wire::EdgeMessage answer(Time now, const DatedSave& dated, const PositionRecord& record);
   // By which the player is to date its saves.
@@ -75,8 +73,9 @@ class Saves {
   LectureCut cut_;
   std::uint32_t played_recording_ = 0;
   std::optional<Frame> began_at_;
-  std::optional<Place> known_;  // Its row, as the store last answered.
-  std::uint64_t rank_ = 0;      // As in `saved`, or 0 if it was not first then.
+  std::optional<Place> known_;      // Its row, as the store last answered.
+  Frame last_frame_ = kNoPosition;  // Of the save before, which may be stored though it failed.
+  std::uint64_t rank_ = 0;          // As in `saved`, or 0 if it was not first then.
   // When the latest stamp was given or first came, so that no later step of the clocks makes a save
   // seem held up.
   struct Stamped {
