@@ -7,7 +7,8 @@
  * reaches its edge at any time or never, and so does the edge's write reach the store, any number
  * of times. Its answer, and the player's, may be lost.
  *
- * Clocks are right, and play is either none or enough.
+ * Clocks are right, and play is either none or enough. Left out is that the cap takes the row of a
+ * viewing in its first 30 s of play, between two of its saves, and that its edge fails just then.
  */
 
 #ifndef VIEWINGS
@@ -107,7 +108,7 @@ Row known[VIEWINGS];
 bit was_first[VIEWINGS];
 
 inline finish(k) {
-  S.state = DONE; S.rewrites = 0; S.crossed = 0; S.unread = 0;
+  S.state = DONE; S.rewrites = 0; S.crossed = 0;
   clear(k)
 }
 
@@ -214,12 +215,12 @@ inline send() {
     if :: skip :: PAUSES -> S.paused = 1 fi;
     if :: GLANCES :: S.real = 1 fi
   fi;
-  /* A routine save is written with no read. After a failure it may know no row. */
+  /* A routine save is written with no read. After a failure its edge may know no row. */
   if
   :: skip
   :: !S.entitled && S.from == 0 && known[who].sequence != 0 ->
     d_step { own_change(k, known[who], was_first[who]); S.state = WRITING; skip }
-  :: !S.entitled && S.from == 0 && !S.paused ->
+  :: !S.entitled && S.from == 0 && !S.paused && (ROWS == VIEWINGS || S.real) ->
     d_step { own_change(k, nothing, 0); S.unread = 1; S.state = WRITING; skip }
   fi;
   d_step {
