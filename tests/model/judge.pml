@@ -26,7 +26,7 @@ inline forget_what_was_promised() {
 }
 
 /*
- * A write that was decided before a routine save, and is still on its way, has crossed that save.
+ * A write that was decided before a save of an earlier press, and is still on its way, has crossed that save.
  * It must still have played after the one before, if the edge knew of that, and unless it is
  * the second write of a save that had crossed that one too.
  */
@@ -36,7 +36,8 @@ inline acknowledge(k) {
   EACH(v) {
     count = 0;
     EACH_SAVE(j) { RAISE(count, (save[j].viewing == v && save[j].state == WRITING -> 1 + save[j].rewrites : 0)) }
-    RAISE(bar[v], (first != ME || v == ME -> 0 : (count && !S.entitled -> (S.unread || count > 1 -> 0 : led[ME]) : S.played_until)))
+    RAISE(bar[v], (first != ME || v == ME -> 0 : (count && (!S.entitled || save[last[v]].pressed > S.pressed)
+                                                  -> (S.unread || count > 1 -> 0 : MIN(led[ME], S.played_until)) : S.played_until)))
   }
   RAISE(led[ME], (first == ME -> S.played_until : 0))
 }

@@ -101,7 +101,7 @@ class Decision {
     const bool repeats = own && own->sequence == row.sequence;
     const bool overtakes =
         !is_first && (!first || plays_after(*first) || led_before_a_loss(*first));
-    if (!own && !overtakes && !is_playing() && row.time < record_.floor) mind_the_floor(row);
+    if (!own && !overtakes && !is_playing() && earliest() < record_.floor) mind_the_floor(row);
     if (!own && record_.floor != 0 && update_.stored_before) row.inherited = kGlanceFrames;
     const bool asks = update_.from == row.frame;
     if (!repeats && stays() && (asks || (overtakes && is_new_play()))) row.since = row.sequence;
@@ -123,6 +123,9 @@ class Decision {
   }
 
   bool stays() const { return own_ && own_->frame == update_.place.frame; }
+  WallTime earliest() const {
+    return update_.place.time - std::min<WallTime>(update_.place.time, update_.held_up / 1us);
+  }
   bool is_playing() const { return !update_.place.paused && update_.held_up == 0s; }
 
   // A pause that is repeated is none, unless it is later than whatever has continued from it.
@@ -145,10 +148,12 @@ class Decision {
     return update_.was_first > first.time && !saved_since;
   }
 
-  // The cap may have taken this very save's row, which had been left or pushed out.
+  // The cap may have taken this very save's row, which had been left or pushed out, or a later
+  // one's.
   void mind_the_floor(Place& row) const {
     row.pushed_out = true;
-    if (update_.stored_before && update_.pressed_by == 0) row.left = row.sequence + 1;
+    if (!row.paused || (update_.stored_before && update_.pressed_by == 0))
+      row.left = row.sequence + 1;
   }
 
   // Notes that the place from which the viewing continued is left, and returns its row.
@@ -181,17 +186,16 @@ class Decision {
   // first place's time is what others must beat, so that is never put earlier.
   void date(Place& row, bool is_first) const {
     const WallTime stated = update_.place.time;
-    const WallTime earliest = stated - std::min<WallTime>(stated, update_.held_up / 1us);
     const bool is_dated = repeats_pause(own_, update_);
     const bool repeats = own_ && own_->sequence == row.sequence;
-    if (!is_first && earliest < stated && !is_dated)
-      row.time = repeats ? own_->time : std::max(earliest, row.rank);
+    if (!is_first && earliest() < stated && !is_dated)
+      row.time = repeats ? own_->time : std::max(earliest(), row.rank);
     for (const Place& other : record_.rows) {
       const bool is_ahead = other.clock > update_.now + kClockError / 1us;
       const WallTime latest = is_ahead ? update_.now : std::max(update_.now, other.clock);
       const bool came_since = stated < other.time && other.time <= latest;
       const bool came_before =
-          (!is_dated && other.clock != 0 && other.clock < earliest) || (!row.paused && is_ahead);
+          (!is_dated && other.clock != 0 && other.clock < earliest()) || (!row.paused && is_ahead);
       const bool follows = !came_since && (is_playing() || came_before);
       if (follows && other.viewing != row.viewing && !other.restored)
         row.time = std::max(row.time, other.time + 1);

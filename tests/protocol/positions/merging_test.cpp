@@ -95,5 +95,25 @@ TEST(Merging, AnyThreeReplicasAgreeInEveryOrderGroupingAndRepetition) {
   EXPECT_GE(erased, 200);
 }
 
+// Each viewing continues from the one before, so there is room.
+TEST(Cap, ASaveThatWasHeldUpSinceBeforeItBringsNoOlderFrameBack) {
+  const auto save_of = [](std::uint32_t viewing, WallTime time) {
+    return PlaceUpdate{.place = {viewing, /*sequence=*/2, /*frame=*/100 * viewing, time},
+                       .played_after = time,
+                       .claim = true,
+                       .from = 100 * (viewing - 1)};
+  };
+  PositionRecord record;
+  for (std::uint32_t viewing = 1; viewing <= 2 * kMostRows; ++viewing)
+    record = convoy::merged(record, accepted(record, save_of(viewing, 1000 * viewing)).value());
+  ASSERT_FALSE(record.row_of(1));
+  PlaceUpdate late = save_of(1, 1'000'000);
+  late.place.sequence = 1;
+  late.place.frame = 50;
+  late.played_after = 900;
+  late.held_up = 999'100us;
+  EXPECT_EQ(convoy::merged(record, accepted(record, late).value()).shown().size(), 1);
+}
+
 }  // namespace
 }  // namespace convoy::store
