@@ -28,15 +28,19 @@ inline forget_what_was_promised() {
 /*
  * A write that was decided before a save of an earlier press, and is still on its way, has crossed that save.
  * It must still have played after the one before, if the edge knew of that, and unless it is
- * the second write of a save that had crossed that one too.
+ * the second write of a save that had crossed that one too. Any order is right if three cross.
  */
+#define THREE 9
 inline acknowledge(k) {
   told = told | (1 << k);
   RAISE(stored[ME], k);
   EACH(v) {
     count = 0;
     EACH_SAVE(j) { RAISE(count, (save[j].viewing == v && save[j].state == WRITING -> 1 + save[j].rewrites : 0)) }
-    RAISE(bar[v], (first != ME || v == ME -> 0 : (count && (!S.entitled || save[last[v]].pressed > S.pressed)
+    EACH_SAVE(j) {
+      count = (count && j > last[v] && j <= saves && save[j].viewing != ME -> THREE : count)
+    }
+    RAISE(bar[v], (count == THREE || first != ME || v == ME -> 0 : (count && (!S.entitled || save[last[v]].pressed > S.pressed)
                                                   -> (S.unread || count > 1 -> 0 : MIN(led[ME], S.played_until)) : S.played_until)))
   }
   RAISE(led[ME], (first == ME -> S.played_until : 0))
@@ -102,7 +106,8 @@ inline judge() {
                          IS_REAL(last[save[j].viewing]) || SEEKS)));
       /* No restored place is above a live one. */
       assert(!IS_FOREIGN(first));
-      RAISE(stored[v], ROW(SEEN, v).sequence); out[v] = 0;
+      /* Of three writes that cross, one that caps may take a save before it is acknowledged. */
+      RAISE(stored[v], (ROWS < VIEWINGS && LAG > 1 -> 0 : ROW(SEEN, v).sequence)); out[v] = 0;
       if
       :: OFFER(v).from != 0 && j <= SAVES && save[j].pressed >= erased &&
          save[last[save[j].viewing]].played_until == save[j].played_until ->
