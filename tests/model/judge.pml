@@ -106,8 +106,7 @@ inline judge() {
                          IS_REAL(last[save[j].viewing]) || SEEKS)));
       /* No restored place is above a live one. */
       assert(!IS_FOREIGN(first));
-      /* Of three writes that cross, one that caps may take a save before it is acknowledged. */
-      RAISE(stored[v], (ROWS < VIEWINGS && LAG > 1 -> 0 : ROW(SEEN, v).sequence)); out[v] = 0;
+      RAISE(stored[v], ROW(SEEN, v).sequence); out[v] = 0;
       if
       :: OFFER(v).from != 0 && j <= SAVES && save[j].pressed >= erased &&
          save[last[save[j].viewing]].played_until == save[j].played_until ->

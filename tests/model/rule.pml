@@ -380,7 +380,7 @@ inline announce() {
 /* A cap that is under way may take a row that others follow. */
 inline check_that_it_holds(k) {
   look(); held = OWN.sequence >= k;
-#if ROWS < VIEWINGS && BUG != ACKNOWLEDGE_UNDER_A_CAP
+#if ROWS < VIEWINGS
   written = 0;
   for (c : 0 .. COPIES - 1) { RAISE(written, (COPY(ME, c).sequence == k -> COPY(ME, c).written : 0)) }
   EACH(v) { held = held && (OWN.sequence > k || ROW(SEEN, v).written <= written) }
