@@ -132,3 +132,5 @@ After [the player's cure](bugs/two-stalls-shrink-the-picture.md), the files that
 |---|---|---|
 | "WebKit is heard…" | It counts tenths of a second with the tone, and so is judged on the clock. Its file was not among those with cores of their own | It is now |
 | "a click on a lecture outlasts a refresh" | The click was lost. By reading, a trouble appeared above the table during the 2.5 s press, and moved the button from under the pointer | The test pins the table to the window. Rows that a refresh replaces or reorders would still lose the click |
+
+A second reader (a model) found the pinned table sound: the press, its length and the assertion are unchanged. The test no longer covers a page that shifts under the pointer, which can still lose a real click.

@@ -1,8 +1,8 @@
 # Two mistakes of the simulations' judges
 
-**State:** open
+**State:** fixed
 
-**Cost:** none to a student. About one seed in 10,000 and one race in 20,000 fail by them
+**Cost:** none to a student. About one seed in 10,000 and one race in 20,000 failed by them
 
 | Runs | The judge says | What happened |
 |---|---|---|
@@ -11,3 +11,7 @@
 
 **Fix of the first.** Seed 9702787 showed it too. If the cluster is not whole when a run ends, the run now goes on for the rest that the manual gives its sick nodes, and the cluster must be whole then.
 Newcomers are judged at the same time as before, and a cluster with no sick node gets no more time. `Simulation.ASickEdgeIsBackAfterItsRest` holds that seed.
+
+A second reader (a model) found that sound. The extra time is granted only to a node that the director holds sick, and is no longer than the manual's rest. It takes the director's word for that, so in these weathers a healthy node that was wrongly found sick now passes.
+
+**Fix of the second.** No replica presumes play any more, and [the judge](../strict-judges.md) no longer reads rows.
