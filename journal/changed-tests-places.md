@@ -10,7 +10,7 @@ An independent reader (a model), who wrote none of these changes, read each chan
 | `Saving.ASlowSaveIsAnswered…` | One operation and the time of the loss, for an unchanged rank | As strict |
 | `Rows.AGlanceWhoseRowWasDropped…` | Deleted | **Weaker.** A glance whose row the cap took now goes on as a real place. That needs some 60 later viewings, where it needed eight |
 | `Rows.AViewingWhoseRowWasDropped…` | The late save is a repeated pause, and no longer the first claim again | **Was weaker**, and hid a bug: such a claim came back at its older frame. That is mended, and `Cap.ASaveThatWasHeldUp…` holds it |
-| Seven tests of a lagging replica's own judgement | Deleted | Went with their mechanism. `AReplicaThatHasAnyOfTheWrites…`, `Merging.AnyThreeReplicas…` and the races cover the same faults |
+| Six tests of a lagging replica's own judgement | Deleted | Went with their mechanism. `AReplicaThatHasAnyOfTheWrites…`, `Merging.AnyThreeReplicas…` and the races cover the same faults |
 | `Rows.APauseThatIsRepeatedAtAFastClock…` | Deleted | Hiding no longer goes by dates. The races check it under clock steps |
 | `Rows.ALaggingReplicaDoesNotPushOut…` | The place that moved is listed above the fifth | Sound. It was saved later |
 | `Merging.IsAssociative…` | Three records, now also with erasures and the cap | Stricter |

@@ -14,7 +14,7 @@ The races had excused a wrong order whenever a replica lagged, and read a record
 | A glance is one if and only if it played under 30 s, with its sources | A source that moved on, or a row that the cap may have taken |
 | Under wrong clocks or made-up numbers, a save that was sent after another was answered is the later | The first place is then judged only by a lone device's last press |
 
-A tie needs two writes that crossed in the store. Then the plays must be too close for their dates to tell, or within a second if a third crossed too, or the winner is a press that overtook one save of an earlier press. About one race in 800 has one.
+A tie needs two writes that crossed in the store. Then the plays must be too close for their dates to tell, or within a second if a third crossed too, or the winner is a press that overtook one save of an earlier press. About one race in 1,000 has one.
 
 ## Before
 
