@@ -40,6 +40,7 @@ On 0.7.0's rule, with an earlier and somewhat stricter form of the judge. Some o
 | Races | After an erasure, rows were dated in the future. After a step of the clocks, saves seemed held up | Neither date is used |
 | Races | Of two claims that crossed, the one that arrived last won | The later press wins |
 | Storms | A note that a row was pushed out undid the correction of its date | Of two copies of a save, the later date wins |
+| Races | A slow save that a later sitting overtook was acknowledged without its play | Missing play is always written |
 | The model | A save that was held up since before the cap brought an older frame back | It is stored as left |
 
 ## The model

@@ -463,6 +463,12 @@ TEST_F(Ownership, TheCapTakesOnlyWhatIsDeadAndKeepsItSo) {
   EXPECT_GE(totals.capped, seeds / 2);
 }
 
+// A slow claim had only announced itself when a later sitting saved.
+TEST_F(Ownership, AnOvertakenSaveIsAcknowledgedOnlyWithItsPlay) {
+  Race(102'406, {.grows = true}).run(totals);
+  EXPECT_THAT(totals.problems, ::testing::IsEmpty());
+}
+
 TEST_F(Ownership, EachPlantedBugIsCaught) {
   const std::pair<Bug, const char*> symptoms[] = {{Bug::kReplaceAnotherPlace, "is lost after"},
                                                   {Bug::kCountNoPlay, "is taken for a glance"},

@@ -303,7 +303,12 @@ bool changes_offers(const PositionRecord& next, const PositionRecord& answer) {
   const auto state = [](const Place& row) {
     return std::tuple(row.viewing, row.time, row.is_left(), row.pushed_out, row.is_glance());
   };
+  // A save that a later one has overtaken may have written nothing but its announcement.
+  const auto adds_play = [&](const LectureProgress& part) {
+    return next.played(part.recording) != answer.played(part.recording);
+  };
   return answer.rows.size() > 2 * kMostRows ||
+         (next.progress != answer.progress && std::ranges::any_of(next.progress, adds_play)) ||
          !std::ranges::equal(next.rows, answer.places(), {}, state, state) ||
          (next.rows.size() > 1 &&
           !std::ranges::equal(next.shown(), answer.shown(), {}, state, state));
