@@ -29,3 +29,15 @@ By an independent reader (a model), against the promises.
 | `OnlyTheHarnessCanExcuseAStall` | Sound. The stall is as long, and must still be a violation until it is declared |
 | `Fraction.AnEdgeWhoseCore…` | Stricter |
 | The simulated link | Kinder to the product, and not checked against real TCP. The rule is narrow because the wider one fails a test, so a pass of `ALoneEdgeWhoseLinkCollapses…` is weak evidence for a real link. [The open bug](bugs/backlog-outlasts-shedding.md) says so. Left |
+
+## A second reading
+
+An independent reader (a model) later read these changes, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `Crash.OfAStreamServerIsMendedInASecond…` | **Weaker** at the socket, by the lead. Every victim must still have another server within the second, and if any screen froze the old limit holds |
+| `KnownBug.ARushIsRefused…` | **Weaker** on when all play, and stricter in that nobody is refused twice |
+| `SwarmTest.OnlyTheHarnessCanExcuseAStall` | Sound. It tests the report, which needs a stall that breaks the rate |
+| Seed 77019221 | Sound as far as it goes. The old test searched 20 courses for the bug, and nothing shows that these four all had it |
+| The link that lets an edge's orders pass | **Kinder to the product**, and only for one kind of link, which TCP does not know. It is still not compared with a real one |
