@@ -58,3 +58,18 @@ With the cap, four saves and **three** on their way at once, it does not hold. A
 So those bounds are checked for nothing else, and no planted bug shows that the cure in the first row above is needed. `Rows.ASaveThatACapMayBeRemoving…` does.
 
 Beyond the real cap, two limits remain. A viewing's first save, if it is a pause whose answer was lost, cannot be told from one that was never stored, and is offered if there is room. And a victim's save in a viewing's first 30 s does not restore what its row had inherited.
+
+## New seeds
+
+100,900 races from seed 100,000 on, of all eight kinds, just before the cure for an overtaken save's play. 12 failed.
+
+| Seeds | What | State |
+|---|---|---|
+| 102406, 104900, 107299, 110871 | Acknowledged play was missing | Mended, and each passes |
+| 100060, 107321, 114194 | An edge's reading of the store's clock was 30 to 80 ms behind, so a press or pause that much earlier went first | Open. By reading, replicas' answers had been held up |
+| 110902, 111614, 111891 | A claim whose writes crossed the first place's saves ended first, though it played up to 262 ms earlier | Open. Both places are offered |
+| 100740 | A restore crossed a save, and its place was offered instead of a live one | Open |
+| 105952 | Two places behind the first were in the wrong order, under wrong clocks | Not traced |
+
+An independent tester's (a model's) checker ran 381 devices on real processes for 70 s: calmly, with lagging replicas, with lost disks and with no quorum. It flagged no lost, revived or misordered place, once it allowed a course's card to skip a glance.
+With no quorum it twice flagged a stop that was not acknowledged in 5 s, which was not traced.
