@@ -29,6 +29,7 @@ The model and the races found these in the first draft.
 - A row was dated after its erasure, which is a second ahead, or a day after another store's. Late pauses then never led.
 - A save's age was taken from the store's clock, so after a step forward every save seemed held up, and read first. It is now measured from when the stamp was given.
 - A restored row's date, from a store with fast clocks, put live rows in the future.
+- After a failure every save read first, and at once. Starved replicas got more messages, and did not recover. A read is now as urgent as its save, and a save that moves on needs none.
 - A repeated pause renewed its row, which brought it back.
 
 ## What it costs
@@ -43,4 +44,4 @@ The model and the races found these in the first draft.
 | Each further viewing | 60 bytes, or 44 as a mark, up to 8 rows and 16 marks | About 75, up to 64 rows |
 
 A viewer with the `study` habit saves about 770 times an hour, and presses Play 28 times, so the store gets about 4% more operations, all of them reads.
-A first save waits for one more round trip to the store. The upgrade changes the format, so saving pauses during it.
+A first save waits for one more round trip to the store. One that nobody awaits is gathered twice, and takes up to about 500 ms. The upgrade changes the format, so saving pauses during it.
