@@ -199,7 +199,9 @@ export class Sitting {
 
   /** The place that is preferred to any glance, if there is one. */
   private get progress(): KeptPlace | undefined {
-    return this.options.skipsGlances ? this.others.kept.find(({ glance }) => !glance) : undefined;
+    if (!this.options.skipsGlances) return undefined;
+    const place = this.others.kept.find(({ glance }) => !glance);
+    return continuable(this.lecture, place?.frame) === undefined ? undefined : place;
   }
 
   private use(device: Device | undefined): void {

@@ -268,6 +268,13 @@ describe("a course's page", () => {
     assert(!session.saver!.glancing);
   });
 
+  test("but not from one that a trim has cut off", async (t) => {
+    const page = returning(t);
+    page.store.saveElsewhere(1500, { viewing: -2, glance: true });
+    page.lecture = { ...page.lecture, frames: 2000 };
+    assert.equal((await page.open(undefined, page.credentials, options)).position, 1500);
+  });
+
   test("also while a glance's last save is on its way", async (t) => {
     const page = returning(t);
     const look = await page.watch(9000);

@@ -44,13 +44,13 @@ std::set<LectureId> parse_ids(std::string_view text) {
   return {};
 }
 
-nlohmann::json latest_place(const PositionRecord& record, bool watched) {
-  const std::optional<wire::KeptPlace> found = progress_place(record);
+nlohmann::json latest_place(const PositionRecord& record, const LectureCut& cut) {
+  const std::optional<wire::KeptPlace> found = progress_place(record, cut);
   if (!found) return nullptr;
   const wire::KeptPlace& first = *found;
   nlohmann::json place{{"frame", first.frame}, {"viewing", first.viewing}, {"time", first.time}};
   if (first.glance) place["glance"] = true;
-  if (watched) place["watched"] = true;
+  if (record.watched(cut)) place["watched"] = true;
   return place;
 }
 
@@ -95,8 +95,7 @@ void PlaceLists::answer(Time now, const Grant& grant, net::HttpFields query,
                 [=, this](Time then, const PositionStore::Result& result) {
                   if (result.quorum) {
                     const PositionRecord record = result.record.value_or(PositionRecord());
-                    gathered->answer["places"][std::to_string(id)] =
-                        latest_place(record, record.watched(cut));
+                    gathered->answer["places"][std::to_string(id)] = latest_place(record, cut);
                     keep_watched(then, key, record, cut);
                   } else {
                     gathered->answer["unknown"].push_back(id);

@@ -445,6 +445,14 @@ TEST_F(Saving, AStartMaySkipGlancesIfThereIsAnotherPlace) {
   EXPECT_THAT(places(), ElementsAre(4626, 9050, 100));
 }
 
+TEST_F(Saving, APlaceThatATrimHasCutOffHidesNoLaterGlance) {
+  send(watch(0), {.position = kSyntheticFrames + 500, .claim = true, .played = 4625});
+  send(watch(50), {.position = 100, .claim = true, .played = 50});
+  Client& client = connect({.request = 1, .lecture = 7, .skip_glances = true}, "ana");
+  world.run_for(100ms);
+  EXPECT_EQ(client.frames.at(0).frame, 100U);
+}
+
 TEST_F(Saving, WatchedGoesByWhatAllViewingsHavePlayed) {
   const LectureCut cut = cut_of(library.find(7, 0).value());
   const auto watched = [&] { return store.records.at(kAna).value().watched(cut); };

@@ -38,11 +38,13 @@ std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
   return places;
 }
 
-std::optional<wire::KeptPlace> progress_place(const PositionRecord& record) {
+std::optional<wire::KeptPlace> progress_place(const PositionRecord& record, const LectureCut& cut) {
   const std::vector<wire::KeptPlace> places = places_for_players(record);
   if (places.empty()) return std::nullopt;
   const auto found = std::ranges::find(places, false, &wire::KeptPlace::glance);
-  return found == places.end() ? places.front() : *found;
+  const bool usable =
+      found != places.end() && found->frame >= cut.frames.first && found->frame <= cut.frames.end;
+  return usable ? *found : places.front();
 }
 
 LectureCut cut_of(const LectureInfo& lecture) {

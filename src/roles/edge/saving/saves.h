@@ -10,8 +10,9 @@ namespace convoy {
 // The record's places as players are told them, without that viewing's own.
 std::vector<wire::KeptPlace> places_for_players(const PositionRecord& record,
                                                 std::uint64_t viewing = 0);
-// How far the student has got: the latest place that is no glance, or else the latest.
-std::optional<wire::KeptPlace> progress_place(const PositionRecord& record);
+// How far the student has got: the latest place that is no glance. If there is none, or a trim has
+// cut it off, the latest.
+std::optional<wire::KeptPlace> progress_place(const PositionRecord& record, const LectureCut& cut);
 LectureCut cut_of(const LectureInfo& lecture);
 
 // A save can be on its way for any time.

@@ -8,9 +8,11 @@ using wire::RefusalReason;
 
 namespace {
 
-std::optional<Frame> place_to_continue(const wire::Play& play, const PositionStore::Result& read) {
-  if (!play.skip_glances || !read.record) return read.place();
-  const std::optional<wire::KeptPlace> place = progress_place(*read.record);
+std::optional<Frame> place_to_continue(const Viewer::Request& request,
+                                       const PositionStore::Result& read) {
+  if (!request.play.skip_glances || !read.record) return read.place();
+  const std::optional<wire::KeptPlace> place =
+      progress_place(*read.record, cut_of(request.lecture));
   return place ? std::optional(place->frame) : std::nullopt;
 }
 
@@ -28,7 +30,7 @@ void Saving::read_saved_position(Time now, Viewer& viewer) {
                 }
                 if (!result.quorum)
                   return listener_.refuse(then, *asker, RefusalReason::kNoQuorum, {});
-                const std::optional<Frame> place = place_to_continue(asker->request->play, result);
+                const std::optional<Frame> place = place_to_continue(*asker->request, result);
                 const Frame saved = place.value_or(0);
                 const LectureInfo& lecture = asker->request->lecture;
                 // One that a trim has cut off is not played from, and is kept for its undoing.
