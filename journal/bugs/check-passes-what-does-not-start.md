@@ -10,4 +10,4 @@ Shown by two independent testers (models): a replica with no folder, missing lis
 **Fix.** A start and a check share `require_settings`, and the check loads each file and setting with the code that the service uses. Root first becomes the owner of the keys' folder.
 An edge or a stream server with no `data` still passes, with a remark, as its unit gives it one.
 
-**Tests.** `Operations.ACheckRefusesBadKeysCertificatesAndPoliciesAsAStartDoes` and `ACheckByRootReadsTheKeysAsTheOwnerOfTheirFolder`.
+**Tests.** `Operations.ACheckRefusesBadKeysCertificatesAndPoliciesAsAStartDoes` and `ACheckByRootReadsTheKeysAndTheConfigAsTheOwnerOfTheKeysFolder`.

@@ -10,4 +10,4 @@ Found by a reader, and shown by an independent tester (both models). With 30 day
 **Fix.** `found` refuses if most replicas' clocks differ from its machine's by over a day. That clock may be the same one, so `restore` also exits with 2 if the backup itself has expired.
 A smaller error that all clocks share still leaves out the oldest places. `restore` counts them, and a second one under the right clocks brings them.
 
-**Tests.** `StoreCommands.NoStoreIsFoundedWhileTheClocksDisagreeByDays` and `RetentionPeriod.ARestoreAndAMovePassOverWhatHasExpired`.
+**Tests.** `StoreCommands.NoStoreIsFoundedWhileTheClocksDisagree` and `RetentionPeriod.ARestoreAndAMovePassOverWhatHasExpired`.

@@ -211,7 +211,7 @@ TEST_F(Operations, ACheckRefusesBadKeysCertificatesAndPoliciesAsAStartDoes) {
   }
 }
 
-TEST_F(Operations, ACheckByRootReadsTheKeysAsTheOwnerOfTheirFolder) {
+TEST_F(Operations, ACheckByRootReadsTheKeysAndTheConfigAsTheOwnerOfTheKeysFolder) {
   constexpr uid_t kNobody = 65534;
   const std::filesystem::path keys = cluster_.config().keys.folder;
   start({.edges = 1, .stream_servers = 1});
@@ -222,6 +222,12 @@ TEST_F(Operations, ACheckByRootReadsTheKeysAsTheOwnerOfTheirFolder) {
       convoy({"edge", "--name", "edge-1", "--check", "--config", cluster_.config_file()});
   EXPECT_EQ(check.exit_code, 2);
   EXPECT_THAT(check.errors, testing::HasSubstr("cluster.secret"));
+
+  std::filesystem::permissions(cluster_.config_file(), std::filesystem::perms{0600});
+  const Outcome unread =
+      convoy({"edge", "--name", "edge-1", "--check", "--config", cluster_.config_file()});
+  EXPECT_EQ(unread.exit_code, 2);
+  EXPECT_THAT(unread.errors, testing::HasSubstr("could not be opened for reading"));
 }
 
 TEST_F(Operations, OptionsThatWouldDoNothingAreRefused) {

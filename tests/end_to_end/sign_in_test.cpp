@@ -172,7 +172,6 @@ TEST_F(SignIns, OfTwoWhoOpenALinkTogetherExactlyOneIsSignedIn) {
 
 TEST_F(SignIns, AfterARestoreIntoTheSameStoreANewLinkOpensWhateverItsDate) {
   using nlohmann::json;
-  operate({"links", "--refuse-until", "none"});  // The store was founded in the last 30 days.
   const auto keys =
       auth::read_token_keys(auth::KeyFolder{cluster_.config().keys.folder}.token_keys());
   const auth::TokenKey& key = *auth::signing_key(keys, auth::Audience::kViewer);
@@ -188,8 +187,11 @@ TEST_F(SignIns, AfterARestoreIntoTheSameStoreANewLinkOpensWhateverItsDate) {
   const std::string used = link_with({{"iat", now}});
   ASSERT_EQ(exchange(1, used, "1").status, 200);
   const std::string backup = folder_.path() / "backup";
+  // As in a store that was founded long ago. A cut-off stands throughout.
+  operate({"links", "--refuse-until", "2020-01-31T09:00:00Z"});
   operate({"positions", "backup", backup});
   operate({"positions", "restore", backup});
+  EXPECT_THAT(operate({"links"}), HasSubstr("up to 2020-01-31T09:00:00Z"));
   EXPECT_EQ(exchange(2, used, "2").status, 401);
   EXPECT_EQ(exchange(1, link_with({{"jti", "undated"}}), "1").status, 401);
   EXPECT_EQ(exchange(1, link_with({{"iat", now - 30 * 24h / 1s}}), "1").status, 200)
@@ -244,6 +246,39 @@ TEST_F(SignIns, AStoreThatIsNewOrHasLostItsDisksShutsEarlierLinksWithNoRestore) 
   const std::string warning = "may open once more";
   EXPECT_THAT(operate({"links", "--refuse-until", "now"}), testing::Not(HasSubstr(warning)));
   EXPECT_THAT(operate({"links", "--refuse-until", "none"}), HasSubstr(warning));
+}
+
+TEST_F(SignIns, AcceptingNoLossShutsLinksOnlyIfAnEarlierRunBrokeOff) {
+  const std::string first = link_for("ada");
+  const std::string second = link_for("bob");
+  const std::vector<std::string> stores = cluster_.probe().names("store");
+  const auto accept_loss_once_all_serve = [&] {
+    wait_until("the store has a quorum", [&] {
+      return convoy({"positions", "--config", cluster_.config_file(), "status"}).exit_code == 0;
+    });
+    operate({"positions", "accept-loss"});
+  };
+  accept_loss_once_all_serve();
+  EXPECT_EQ(exchange(1, first, "1").status, 200);
+
+  for (const std::string& name : stores) {
+    if (name != stores.back()) cluster_.stop(name);
+  }
+  EXPECT_EQ(convoy({"positions", "--config", cluster_.config_file(), "accept-loss"}).exit_code, 2);
+  cluster_.start_all();
+  accept_loss_once_all_serve();
+  EXPECT_THAT(exchange(1, second, "1").headers["www-authenticate"], HasSubstr("old_link"));
+
+  const std::string reissued = link_for("bob");
+  accept_loss_once_all_serve();
+  EXPECT_EQ(exchange(1, reissued, "1").status, 200);
+}
+
+TEST_F(SignIns, ACutOffThatLiesAheadIsNamed) {
+  const std::string ahead = "ahead of this machine's clock";
+  EXPECT_THAT(operate({"links"}), testing::Not(HasSubstr(ahead)));
+  operate({"links", "--refuse-until", "2200-01-31T09:00:00Z"});
+  EXPECT_THAT(operate({"links"}), HasSubstr(ahead));
 }
 
 TEST_F(SignIns, NoRestoreOpensALinkThatTheStoreRefuses) {

@@ -382,6 +382,24 @@ TEST_F(StoreCommands, ARestoreThatAsksAboutClocksShutsEarlierLinksAllTheSame) {
   EXPECT_THAT(operate({"links"}), ::testing::HasSubstr("Links that were issued up to 2"));
 }
 
+TEST_F(StoreCommands, ABackupMendsTheLatestLedgerAfterEtcdHasNotedACopy) {
+  const auto in = [&](const char* name) { return (folder_.path() / name).string(); };
+  const auto erase = [&](const char* student) {
+    operate({"positions", "erase", student, "--issuer", "none", "--ledger", in("ledger")});
+  };
+  erase("student1");
+  std::filesystem::copy(in("ledger"), in("copy"));
+  erase("student2");
+  cluster_.stop("etcd-1");
+  const std::filesystem::path data = cluster_.config().nodes.at("store-1").data;
+  ASSERT_GT(std::filesystem::remove_all(data.parent_path() / "etcd-1"), 0U);
+  cluster_.start_all();
+  operate({"positions", "backup", in("monday"), "--ledger", in("copy")});
+  operate({"positions", "backup", in("tuesday"), "--ledger", in("ledger")});
+  erase("student3");
+  operate({"positions", "restore", in("tuesday"), "--ledger", in("ledger")});
+}
+
 TEST_F(StoreCommands, WithoutEtcdNoCommandVouchesForTheLedger) {
   const std::string backup = folder_.path() / "backup";
   operate({"positions", "backup", backup});
@@ -519,15 +537,17 @@ TEST_F(StoreCommands, TheFormatIsNotRaisedForAShardThatWouldHaveNoQuorum) {
       ::testing::HasSubstr("cannot be raised, as too few"));
 }
 
-TEST_F(StoreCommands, NoStoreIsFoundedWhileTheClocksDisagreeByDays) {
+TEST_F(StoreCommands, NoStoreIsFoundedWhileTheClocksDisagree) {
   if (CONVOY_SANITIZED) GTEST_SKIP() << "a sanitizer must be the first library to be loaded";
   const std::vector<std::string> stores = nodes_with_role(cluster_.config(), "store");
   for (const std::string& name : stores) destroy(name);
   cluster_.launch(stores);
-  launcher_ = {"env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "faketime", "-m", "-f", "-60d"};
-  const auto refused = convoy({"positions", "--config", cluster_.config_file(), "found"});
-  EXPECT_EQ(refused.exit_code, 2);
-  EXPECT_THAT(refused.errors, ::testing::HasSubstr("by more than a day"));
+  for (const char* offset : {"-60d", "-2h", "+2h", "-10m"}) {
+    launcher_ = {"env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "faketime", "-m", "-f", offset};
+    const auto refused = convoy({"positions", "--config", cluster_.config_file(), "found"});
+    EXPECT_EQ(refused.exit_code, 2) << offset;
+    EXPECT_THAT(refused.errors, ::testing::HasSubstr("by more than five minutes"));
+  }
   launcher_.clear();
   operate({"positions", "found"});
 }

@@ -161,6 +161,9 @@ TEST(Stampede, EdgesThatAreAllToldToStopServeOnAndHandTheirViewersToTheLast) {
   simulation.run_until(15s);
   EXPECT_FALSE(cluster.edges[2]->member.turns_newcomers_away());
   cluster.repair(cluster.edges[0]);
+  simulation.run_until(17s);
+  EXPECT_DOUBLE_EQ(cluster.edges[2]->member.drain_share(), 1);
+  EXPECT_TRUE(cluster.edges[2]->member.turns_newcomers_away());
   simulation.run_until(25s);
   EXPECT_EQ(cluster.edges[2]->edge.viewers(), 0U);
   finish_with_no_harm_to(simulation, {audience, newcomers});

@@ -31,18 +31,25 @@ void read_attributes(const std::string& text, Tag& tag) {
       });
 }
 
+// "<b style='color: red'>" is one, and "a<b and c>d" has none.
+bool is_face(Tag tag, const std::string& attributes) {
+  static const regex face("/?[biu]");
+  if (!boost::regex_match(tag.name, face)) return false;
+  read_attributes(attributes, tag);
+  return tag.whole && attributes.empty() == tag.attributes.empty();
+}
+
 // The two formats are loose HTML, in which an unknown tag is the author's text, as in
 // "vector<int>". `on_tag` gets the formats' own, and any that seems to hold a time.
 void walk(const std::string& text, std::size_t first_line, CueWords& words,
           const std::function<void(const Tag&)>& on_tag) {
-  static const regex piece(R"(<!--|-->|<(/?[A-Za-z]++)([^<>]*+)(>?))");
+  static const regex piece(R"(<!--|-->|<(/?(?:[Hh][1-6]|[A-Za-z]++))([^<>]*+)(>?))");
   static const regex space(R"((?:\s++|&nbsp;?|\xC2\xA0){1,1000})", regex::icase);
   static const regex own("sync|time|clear|p|window");
-  static const regex face("/?[biu]");
-  static const regex breaks("br|hr|li|/?(?:div|center|tr)|/p");
+  static const regex breaks("br|hr|li|/?(?:div|center|tr|h[1-6]|blockquote)|/p");
   static const regex layout(
       "/?(?:sami|body|sync|time|clear|window|br|font|span|table|td|a|s|em|strong|pre|pos|tu|tl|ol|"
-      "ul|li|required)");
+      "ul|li|required|sub|sup|big|small|strike|tt|code)");
   static const regex timed(R"((?:^|\s)(?:start|begin)\s*=\W?\d)", regex::icase);
   std::size_t line = first_line;
   std::optional<std::size_t> comment;  // The line on which it began.
@@ -60,13 +67,12 @@ void walk(const std::string& text, std::size_t first_line, CueWords& words,
       return;
     }
     Tag tag{.name = boost::to_lower_copy(found.str(1)), .whole = found.length(3) > 0, .line = line};
-    const bool is_face = tag.whole && found.length(2) == 0 && boost::regex_match(tag.name, face);
     if (tag.name == "sync" || tag.name == "time" ||
         (tag.whole && boost::regex_match(tag.name, own)) ||
         boost::regex_search(found.str(2), timed)) {
       read_attributes(found[2], tag);
       on_tag(tag);
-    } else if (is_face) {
+    } else if (is_face(tag, found[2])) {
       words.set_face(tag.name.back(), tag.name.size() == 1);
     } else if (tag.whole && boost::regex_match(tag.name, breaks)) {
       words.add("\n");
@@ -93,6 +99,37 @@ std::optional<std::int64_t> plain_ms(const std::string& text) {
   return std::stol(text);
 }
 
+// In SAMI, a paragraph with the id "Source" names a language's speaker, and stays until the next.
+class Speakers {
+ public:
+  bool in_source() const { return in_source_; }
+  void begin_source() { in_source_ = cue_has_source_ = true; }
+
+  // Takes the words so far. It must be called where such a paragraph begins or ends.
+  void take(CueWords& words, const std::string& language) {
+    const std::string part = words.finish();
+    if (std::exchange(in_source_, false))
+      names_[language] = part.size() <= kLongestName ? part : "";
+    if (!part.empty()) text_ += (text_.empty() ? "" : "\n") + part;
+  }
+
+  std::string finish_cue(const std::string& language) {
+    const std::string& name = names_[names_.contains(language) ? language : ""];
+    if (!std::exchange(cue_has_source_, false) && !name.empty() && !text_.empty())
+      text_.insert(0, name + "\n");
+    return std::exchange(text_, "");
+  }
+
+ private:
+  // A longer one shows only once, or a small file could fill the memory.
+  static constexpr std::size_t kLongestName = 200;
+
+  std::map<std::string, std::string> names_;
+  std::string text_;
+  bool in_source_ = false;
+  bool cue_has_source_ = false;
+};
+
 // Each class is a language, whose paragraph lasts until its next. One with no class is of them all.
 Cues parse_sami(const std::string& text, Warnings& warnings) {
   constexpr const char* kForm = "write a cue's time as <SYNC Start=62500>";
@@ -103,8 +140,11 @@ Cues parse_sami(const std::string& text, Warnings& warnings) {
   std::vector<std::string> classes;  // Of each cue.
   std::map<std::string, Stops> stops;
   CueWords words;
+  Speakers speakers;
   const auto finish = [&](std::size_t line) {
-    const std::string shown = words.finish();
+    const std::string language = cues.empty() ? "" : classes.back();
+    speakers.take(words, language);
+    const std::string shown = speakers.finish_cue(language);
     words.faces.clear();
     if (cues.empty() && !shown.empty()) refuse_line(line, "the words before this have no time");
     if (!cues.empty()) cues.back().text = shown;
@@ -123,15 +163,20 @@ Cues parse_sami(const std::string& text, Warnings& warnings) {
     }
     if (tag.name != "p" || tag.attributes.contains("start")) refuse_line(tag.line, kForm);
     words.add("\n");
-    const auto named = tag.attributes.find("class");
-    if (cues.empty() || named == tag.attributes.end()) return;
-    const std::string name = boost::to_upper_copy(named->second);
-    if (std::exchange(has_paragraph, true) && name != classes.back()) {
-      finish(tag.line);
-      cues.push_back({cues.back().begin_ms, cues.back().end_ms});
-      classes.emplace_back();
+    if (cues.empty()) return;
+    const auto id = tag.attributes.find("id");
+    const bool is_source = id != tag.attributes.end() && boost::iequals(id->second, "source");
+    if (is_source || speakers.in_source()) speakers.take(words, classes.back());
+    if (const auto named = tag.attributes.find("class"); named != tag.attributes.end()) {
+      const std::string name = boost::to_upper_copy(named->second);
+      if (std::exchange(has_paragraph, true) && name != classes.back()) {
+        finish(tag.line);
+        cues.push_back({cues.back().begin_ms, cues.back().end_ms});
+        classes.emplace_back();
+      }
+      classes.back() = name;
     }
-    classes.back() = name;
+    if (is_source) speakers.begin_source();
   });
   finish(first_line);
   Stops all;

@@ -52,7 +52,8 @@ Session::Command show_status(Session& session, bool json, Remarks remarks) {
   co_return "";
 }
 
-// A new store has nothing else to go by, and would take today's places for expired.
+// A new store has nothing else to go by, and would take today's places for expired, or refuse
+// the links of hours to come.
 Task<> require_right_clocks(Session& session) {
   Caller::Replies replies;
   session.set_activity("waiting for every node of store.shards to answer");
@@ -63,12 +64,12 @@ Task<> require_right_clocks(Session& session) {
   }
   const Duration here(epoch_now());
   const auto is_off = [&](const auto& reply) {
-    return std::chrono::abs(Duration(reply.second.status().clock()) - here) > 24h;
+    return std::chrono::abs(Duration(reply.second.status().clock()) - here) > kMostClockError;
   };
   if (std::ranges::count_if(replies, is_off) * 2 <= std::ssize(replies)) co_return;
   throw std::runtime_error(fmt::format(
       "no store is founded, as the clocks of most replicas, such as {}, differ from this machine's "
-      "by more than a day. Put them right first",
+      "by more than five minutes. Put them right first",
       std::ranges::find_if(replies, is_off)->first));
 }
 
@@ -97,6 +98,32 @@ std::string carry_out(Console& console, const Config& config, const LayoutChange
   std::string report =
       console.run(change_layout(console.session(), change, std::random_device()()));
   if (accepts_loss(change)) refuse_existing_links(config, report);
+  return report;
+}
+
+bool has_every_quorum(const Config& config) {
+  Console console(config);
+  bool available = false;
+  const auto look = [&session = console.session(), &available]() -> Session::Command {
+    co_await session.find_layout();
+    const Caller::Replies replies = co_await session.survey();
+    available = describe_status(session.layout(), replies, {})["available"];
+    co_return "";
+  };
+  console.run(look());
+  return available;
+}
+
+// A run that broke off may have brought the quorum back, and still owe the cut-off for links.
+std::string accept_loss(const Config& config) {
+  if (has_every_quorum(config) && !may_owe_cut_off(config)) {
+    return "every shard has a quorum already, so no loss is accepted and no link is refused. If an "
+           "earlier run broke off while etcd was down, run `convoy links --refuse-until now`";
+  }
+  note_cut_off_owed(config, true);
+  Console console(config);
+  std::string report = carry_out(console, config, AcceptLoss());
+  note_cut_off_owed(config, false);
   return report;
 }
 
@@ -164,7 +191,7 @@ LayoutAction add_layout_commands(CLI::App& app) {
            : *replace ? reshape(console, config, options->replacement)
            : *grow    ? reshape(console, config, options->growth)
            : *add     ? reshape(console, config, options->shard)
-                      : carry_out(console, config, AcceptLoss());
+                      : accept_loss(config);
   };
 }
 

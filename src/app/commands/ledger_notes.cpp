@@ -139,6 +139,18 @@ void add_what_store_has(const Config& config, const std::filesystem::path& path)
   console.run(scan());
 }
 
+// Ledger::add_missing goes by the day, but a note that was made from a mended copy has the store's
+// own time of an erasure, which is a little later than the one that `erase` wrote.
+void add_times_of_store(const Config& config, Ledger& ledger, const Marks& lacking) {
+  Console console(config);
+  Findings found = read_store(console);
+  std::erase_if(found.for_ledger, [&](const auto& erasure) {
+    const auto wanted = lacking.find(name_of(erasure.first).first);
+    return wanted == lacking.end() || erasure.second < wanted->second;
+  });
+  ledger.add(found.for_ledger, found.first_issuer);
+}
+
 [[noreturn]] void refuse_unchecked(const Ledger& ledger, std::string_view why) {
   throw std::runtime_error(fmt::format(
       "the ledger cannot be told from an older copy, as {}. {}. If nobody was erased or signed out "
@@ -177,7 +189,11 @@ bool note_ledger(const Config& config, const std::filesystem::path& path, std::u
   const auto noted = notes.find(store);
   if (noted == notes.stores.end() && state == LedgerState::kUnchecked)
     add_what_store_has(config, path);
-  const Ledger ledger = open_ledger(path);
+  Ledger ledger = open_ledger(path);
+  if (noted != notes.stores.end() && state == LedgerState::kHasWhatStoreHas) {
+    if (const Marks lacking = lacking_in(marks_of(ledger), noted->second); !lacking.empty())
+      add_times_of_store(config, ledger, lacking);
+  }
   const Marks held = marks_of(ledger);
   const bool replaces_lost = state == LedgerState::kReplacesLost;
   if (replaces_lost || noted == notes.stores.end()) {

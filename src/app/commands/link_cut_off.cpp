@@ -7,20 +7,28 @@
 
 #include "app/cli/command.h"
 #include "app/cli/config_option.h"
+#include "app/commands/etcd_client.h"
 #include "app/commands/store_console.h"
 #include "roles/store/sign_in_records.h"
 
 namespace convoy::store {
 namespace {
 
+constexpr const char* kFolder = "/convoy/v1/links";
+constexpr const char* kOwedKey = "/convoy/v1/links/cut-off-owed";
+
 std::string describe(WallTime cut_off) {
   if (cut_off == 0) return "No link is refused for its age.";
+  const bool lies_ahead = Duration(cut_off) > Duration(epoch_now()) + kMostClockError;
   return fmt::format(
       "Links that were issued up to {} are refused. `convoy links --refuse-until TIME` changes "
-      "that.",
+      "that.{}",
       absl::FormatTime("%Y-%m-%dT%H:%M:%SZ",
                        absl::FromUnixMicros(static_cast<std::int64_t>(cut_off)),
-                       absl::UTCTimeZone()));
+                       absl::UTCTimeZone()),
+      lies_ahead ? "\nThat is ahead of this machine's clock, so new links are refused too. Put the "
+                   "replicas' clocks right, and run `convoy links --refuse-until now`."
+                 : "");
 }
 
 // Nothing stands for the present, by the store's clocks.
@@ -75,6 +83,19 @@ void refuse_existing_links(const Config& config, std::string_view done) try {
   throw std::runtime_error(
       fmt::format("{}, but used links may open again, as {}. Run `convoy links --refuse-until now`",
                   done, error.what()));
+}
+
+void note_cut_off_owed(const Config& config, bool owed) try {
+  if (!config.cluster.etcd.empty()) EtcdClient(config).put(kOwedKey, owed ? "yes" : "no");
+} catch (const std::exception& error) {
+  std::cerr << "etcd has no note of this run: " << error.what() << '\n';
+}
+
+bool may_owe_cut_off(const Config& config) try {
+  return config.cluster.etcd.empty() || EtcdClient(config).list(kFolder)[kOwedKey] == "yes";
+} catch (const std::exception& error) {
+  std::cerr << "It is not known whether an earlier run broke off: " << error.what() << '\n';
+  return true;
 }
 
 }  // namespace convoy::store

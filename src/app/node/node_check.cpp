@@ -20,18 +20,6 @@
 namespace convoy::node {
 namespace {
 
-// The units run as that user, who may be unable to read what root can.
-void become_owner_of(const std::filesystem::path& folder) {
-  struct stat status {};
-  if (::geteuid() != 0 || ::stat(folder.c_str(), &status) != 0 || status.st_uid == 0) return;
-  const passwd* user = ::getpwuid(status.st_uid);
-  if (user == nullptr) return;
-  if (::initgroups(user->pw_name, user->pw_gid) != 0 || ::setgid(user->pw_gid) != 0 ||
-      ::setuid(user->pw_uid) != 0)
-    throw std::system_error(errno, std::generic_category(), "cannot become the keys' owner");
-  fmt::print("Checking as the user {}, who owns the keys' folder.\n", user->pw_name);
-}
-
 // One that does not exist is made at the start, perhaps by systemd.
 void require_writable(const std::filesystem::path& data) {
   if (data.empty() || ::access((data / "").c_str(), R_OK | W_OK | X_OK) == 0 || errno == ENOENT)
@@ -49,6 +37,17 @@ void load_edge(const Config& config, std::vector<std::string_view>& loaded) {
 }
 
 }  // namespace
+
+void become_owner_of(const std::filesystem::path& folder) {
+  struct stat status {};
+  if (::geteuid() != 0 || ::stat(folder.c_str(), &status) != 0 || status.st_uid == 0) return;
+  const passwd* user = ::getpwuid(status.st_uid);
+  if (user == nullptr) return;
+  if (::initgroups(user->pw_name, user->pw_gid) != 0 || ::setgid(user->pw_gid) != 0 ||
+      ::setuid(user->pw_uid) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot become the keys' owner");
+  fmt::print("Checking as the user {}, who owns the keys' folder.\n", user->pw_name);
+}
 
 bool lacks_data(const NodeConfig& node) {
   return node.data.empty() && (node.role == "edge" || node.role == "stream");
@@ -71,7 +70,6 @@ void require_settings(const Config& config, const NodeConfig& node) {
 }
 
 void check_node(const Config& config, const std::string& name, const NodeConfig& node) {
-  become_owner_of(config.keys.folder);
   Node::check_keys(config);
   require_settings(config, node);
   std::vector<std::string_view> loaded{"config", "cluster secret", "token keys"};

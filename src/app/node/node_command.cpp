@@ -85,7 +85,8 @@ Command::Action define_role(CLI::App& app, MakeService make_service) {
     const Config config = read_config();
     const NodeConfig settings = resolve(config, *name, *flags);
     if (*only_check) {
-      check_node(config, *name, settings);
+      become_owner_of(config.keys.folder);
+      check_node(read_config(), *name, settings);  // That user must be able to read it too.
       return 0;
     }
     require_settings(config, settings);

@@ -119,6 +119,24 @@ TEST_F(CaptionFormats, EachLanguageOfSamiKeepsItsTimesAndIsNamed) {
   EXPECT_THAT(told, ElementsAre(HasSubstr("EN and ES")));
 }
 
+TEST_F(CaptionFormats, SamiShowsNoTagOfHtml) {
+  EXPECT_THAT(cues_of("<SAMI><BODY><SYNC Start=1000 End=2000><P>H<sub>2</sub>O, x<SUP>2</SUP>, "
+                      "<big>a</big> <strike>b</strike> <b style=\"color:red\">c</b> a<b and c>d"),
+              ElementsAre("1000-2000 H2O, x2, a b <b>c</b> a&lt;b and c&gt;d"));
+}
+
+TEST_F(CaptionFormats, ASpeakerOfSamiStaysUntilTheNextOfThatLanguage) {
+  EXPECT_THAT(cues_of("<SAMI><BODY><SYNC Start=1000><P Class=EN ID=Source>Ada<P Class=EN>One\n"
+                      "<SYNC Start=2000><P Class=EN>Two<P Class=ES>Dos\n"
+                      "<SYNC Start=3000><P Class=EN>&nbsp;<P Class=ES>&nbsp;\n"
+                      "<SYNC Start=4000><P Class=EN ID=source>Bob\n"
+                      "<SYNC Start=5000><P Class=EN>Three\n"
+                      "<SYNC Start=6000><P Class=EN ID=Source>&nbsp;<P Class=EN>Four\n"
+                      "<SYNC Start=7000><P Class=EN>&nbsp;</BODY></SAMI>"),
+              ElementsAre("1000-2000 Ada\nOne", "2000-3000 Ada\nTwo", "2000-3000 Dos",
+                          "4000-5000 Bob", "5000-6000 Bob\nThree", "6000-7000 Four"));
+}
+
 TEST_F(CaptionFormats, OnlyAnEmptyLineComesBeforeARemark) {
   EXPECT_THAT(cues_of("WEBVTT\n \nNOTE by ear\n\n00:01.000 --> 00:02.000\nOne\n \nNOTE the sign\n"),
               ElementsAre("1000-2000 One\nNOTE the sign"));
