@@ -75,6 +75,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Crowds](crowds.md) | Proxies and an edge at ten times their limit, an outage of everything, and a victim's cost |
 | [Sick nodes](sick-nodes.md) | One score for each node, from its own stalls, crashes and held packets |
 | [A machine's budget](machine-budget.md) | The director counts the newcomers that fit on cores which nodes share |
+| [One account of processor time](processor-account.md) | Partly built: a node books against the time that it is given |
 
 ## Zones and many nodes
 
@@ -98,7 +99,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Late claims](late-claims.md) | Viewings were ordered by their admission. **Replaced** by [tickets](ownership.md) |
 | [Ownership](ownership.md) | A ticket gives the position to the device that is playing, and every save must carry one. **Replaced** in part by [kept places](kept-places.md) |
 | [Kept places](kept-places.md) | A record is a list of up to four places under a revision. Lines and tombstones lose saves. **Replaced** by [rows](rows.md) |
-| [Rows](rows.md) | A viewing writes only its own row, in one write, and what to offer is decided on reading |
+| [Rows](rows.md) | A viewing writes only its own row, in one write, and what to offer is decided on reading. **Replaced** in part by [edges that decide](edges-decide.md) |
+| [Edges decide](edges-decide.md) | Replicas only merge, and whatever needs other rows is decided once, from a quorum's read. [Some tests changed](changed-tests-places.md) |
 | [Catching up](store-catch-up.md) | Follow the peers' logs. Comparing everything, the first design, stays for new disks and the hourly repair |
 | [Damaged replicas](damaged-replicas.md) | Copy all that the files still show into a new database, then catch up |
 | [Layout changes](store-layout-changes.md) | The command copies keys like any client, and Paxos numbers the layouts |
@@ -111,15 +113,17 @@ Each file records one decision: the problem, the options with their numbers, and
 | [The store's roofline](store-roofline.md) | Writes are sorted only when read, and first saves share a sync |
 | [Coroutines](store-coroutines.md) | The store's commands and catch-up without state machines |
 | [Stored rows](stored-rows.md) | Old places are read as rows, behind a format gate |
-| [Places that came back](renewals-and-turns.md) | A mark goes by a date that no lagging replica raises, and a place that is pushed out stays the first to give way |
+| [Places that came back](renewals-and-turns.md) | A mark goes by a date that no lagging replica raises, and a place that is pushed out stays the first to give way. **Replaced** by [edges that decide](edges-decide.md) |
 | [A cheaper store](a-cheaper-store.md) | Larger memtables, as compactions were a quarter of a replica's time |
 | [Checking rows](rows-checked.md) | Two models and 100,000 races, and what they found |
+| [Judging places by what clients see](strict-judges.md) | One judge for races and storms, which no fault excuses, and a model of the new rule |
 | [The operator begins](the-operator-begins.md) | No empty disk or folder founds a store or a library by itself |
 
 ## The players
 
 | Decision | Outcome |
 |---|---|
+| [One sitting](one-sitting.md) | Both ways of playing save through one piece of code. [Some tests changed](changed-tests-players.md) |
 | [The screen](player.md) | Show a frame one period after the last, or when the socket makes it due |
 | [Browser playback](browser-playback.md) | WebCodecs with our own clock, as Media Source Extensions stall at the start |
 | [Sound and decoders](sound-and-decoders.md) | An audio clock for every browser, and decoders that hold pictures back |

@@ -73,3 +73,18 @@ Beyond the real cap, two limits remain. A viewing's first save, if it is a pause
 
 An independent tester's (a model's) checker ran 381 devices on real processes for 70 s: calmly, with lagging replicas, with lost disks and with no quorum. It flagged no lost, revived or misordered place, once it allowed a course's card to skip a glance.
 With no quorum it twice flagged a stop that was not acknowledged in 5 s, which was not traced.
+
+Those seeds belong to the judge's own build. On the merged code, the eight open ones take another course and pass, so no test shows those bugs yet.
+
+## A second reading of the judge
+
+By a reader (a model) who wrote none of it, against promise 4. It was read, and not run with further planted bugs.
+
+It is stricter than the judge that it replaces: no lag, outage or restore excuses a lost, revived or misordered place, and it judges every answer of the store. These allowances are wider than the promise.
+
+| Allowance | What could pass |
+|---|---|
+| A place may go once a save that continues from it has been *sent* | Its loss, if that save was never stored |
+| Behind the first, a place may be dated up to 3 s late if its save waited that long | A wrong order of two that are so close |
+| After any erasure or restore, no refusal of a save is blamed, and an overtaken save need not keep its play | A needless refusal. The race's last check still wants one device saved |
+| `TwoDevicesThatStartTogether…` allows three writes a save, and keeps the earlier press behind | **Weaker** in cost, as a takeover now writes twice by design. Both must still be stored in the same time |
