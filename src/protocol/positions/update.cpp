@@ -101,7 +101,9 @@ class Decision {
     const bool repeats = own && own->sequence == row.sequence;
     const bool overtakes =
         !is_first && (!first || plays_after(*first) || led_before_a_loss(*first));
-    if (!own && !overtakes && !is_playing() && earliest() < record_.floor) mind_the_floor(row);
+    const bool has_place = own && !own->is_left();
+    if (!has_place && !overtakes && !is_playing() && earliest() < record_.floor)
+      mind_the_floor(row);
     if (!own && record_.floor != 0 && update_.stored_before) row.inherited = kGlanceFrames;
     const bool asks = update_.from == row.frame;
     if (!repeats && stays() && (asks || (overtakes && is_new_play()))) row.since = row.sequence;
@@ -159,7 +161,9 @@ class Decision {
   // Notes that the place from which the viewing continued is left, and returns its row.
   const Place* continue_from(Place& row, const std::optional<Place>& first) {
     const auto order = [&](const Place& other) {
-      return std::tuple(other.is_visible(), first && other.viewing == first->viewing, other.time);
+      const bool was_there = update_.pressed_by == 0 || other.time <= update_.pressed_by;
+      return std::tuple(other.is_visible(), was_there, first && other.viewing == first->viewing,
+                        other.time);
     };
     Place* source = nullptr;
     for (Place& other : record_.rows) {

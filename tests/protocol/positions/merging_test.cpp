@@ -115,5 +115,71 @@ TEST(Cap, ASaveThatWasHeldUpSinceBeforeItBringsNoOlderFrameBack) {
   EXPECT_EQ(convoy::merged(record, accepted(record, late).value()).shown().size(), 1);
 }
 
+void save_into(PositionRecord& record, const PlaceUpdate& update) {
+  record = convoy::merged(record, accepted(record, update).value());
+}
+
+PlaceUpdate sitting(std::uint32_t viewing, Frame frame, WallTime time) {
+  PlaceUpdate update{.place = {viewing, /*sequence=*/1, frame, time}, .played_after = time};
+  update.place.played = kGlanceFrames;
+  update.claim = true;
+  return update;
+}
+
+std::vector<Frame> frames_of(const PositionRecord& record) {
+  std::vector<Frame> frames;
+  for (const Place& place : record.shown()) frames.push_back(place.frame);
+  return frames;
+}
+
+TEST(Cap, NorDoTwoSuchSavesInARow) {
+  PositionRecord record;
+  for (std::uint32_t viewing = 1; viewing <= 2 * kMostRows; ++viewing) {
+    PlaceUpdate update = sitting(viewing, 100 * viewing, 1000 * viewing);
+    update.place.client = viewing;
+    save_into(record, update);
+  }
+  const std::vector<Frame> before = frames_of(record);
+  for (const std::uint32_t sequence : {2, 3}) {
+    PlaceUpdate late = sitting(1, 100 + sequence, 1'000'000);
+    late.place.sequence = sequence;
+    late.place.client = 2 * kMostRows;
+    late.played_after = 900;
+    late.held_up = 999'100us;
+    save_into(record, late);
+    EXPECT_EQ(record.row_of(1).value().is_left(), true) << sequence;
+    EXPECT_EQ(frames_of(record), before) << sequence;
+  }
+}
+
+TEST(ALateSave, ContinuesFromThePlaceThatWasThereAtItsPress) {
+  PositionRecord record;
+  save_into(record, sitting(1, 90'000, 1000));
+  save_into(record, sitting(3, 90'000, 9000));
+  PlaceUpdate late = sitting(2, 500, 5000);
+  late.claim = false;
+  late.place.paused = true;
+  late.pressed_by = 2000;
+  late.from = 90'000;
+  save_into(record, late);
+  EXPECT_EQ(frames_of(record), std::vector<Frame>({90'000, 500}));
+  EXPECT_EQ(record.first().value().viewing, 3);
+}
+
+TEST(KnownBug, TheFirstPlacesHeldUpPauseBeatsALaterPause) {
+  PositionRecord record;
+  save_into(record, sitting(1, 100, 1'000'000));
+  PlaceUpdate held = sitting(1, 200, 8'000'000);
+  held.place.sequence = 2;
+  held.place.paused = true;
+  held.played_after = 2'000'000;
+  held.held_up = 6s;
+  save_into(record, held);
+  PlaceUpdate later = sitting(2, 900, 6'000'000);
+  later.place.paused = true;
+  save_into(record, later);
+  EXPECT_EQ(frames_of(record), std::vector<Frame>({200, 900}));
+}
+
 }  // namespace
 }  // namespace convoy::store
