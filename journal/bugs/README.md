@@ -18,7 +18,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [nginx did not pass over a studio that answered 503 to a POST](changes-never-pass-failing-studio.md) | partly fixed |
 | [An edge whose link has collapsed gives no verdict while its viewers wait for their saves](choked-link-gets-no-verdict.md) | fixed in simulation. No real link was tried |
 | [Crossing saves can push out another place than the rule says](crossing-saves-push-out-another-place.md) | open |
-| [With eight viewings of one lecture, a place is gone that the storm's checker expects](crowded-storm-drops-a-place.md) | partly fixed |
 | [A network that delays packets is sent more of them](delays-make-more-packets.md) | open |
 | [Draining an edge under a class on slides breaks the rate for good](drain-stacks-key-frames.md) | fixed, but for the window that holds the move |
 | [A repeated pause at a fast clock brings back its replaced place](fast-clock-renews-a-pause.md) | fixed, but on a replica that has missed the save that gave the row its rank |
@@ -26,10 +25,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [A restore reused an id while half of the cluster was silent](half-down-cluster-reuses-id.md) | fixed, but for a limit: an id that only the director has heard is lost with it, unless its command left a note in a node's `data` folder |
 | [A lone edge's halved link stays full, and a few who are shed never hear it](halved-link-strands-viewers.md) | fixed in simulation, and kept in the few real runs that were made. See [the fix](halved-link-strands-viewers.md#the-fix). Those who stay [still lose the rate](K17.md) at first |
 | [Standbys move more often than a first test allowed](heirs-change-often.md) | open |
-| [The last seek of a held arrow key waits behind the lead-ins of the others](held-key-piles-lead-ins.md) | open |
-| [HLS never began once the page's own edge had died](hls-fails-with-home-edge.md) | partly fixed |
 | [A hung disk could stall a stream server's sending thread](hung-disk-may-stall-sending.md) | open, and never seen |
-| [Two mistakes of the simulations' judges](judges-of-rest-and-presumed-play.md) | open |
 | [An edge that was cut off from the store left its viewers unsaved, if there was no director or no room](K12.md) | fixed, wherever a stream server reaches the store |
 | [K16: a link whose rate nobody stated fills, and playing viewers lose the rate](K16.md) | open |
 | [K17: a link or a core that halves costs everyone on it the rate](K17.md) | open |
@@ -62,7 +58,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [Three small leftovers of admission](leftovers-of-admission.md) | open |
 | [Under a light load, all edges gather their streams on one machine](light-load-gathers-on-one-machine.md) | open |
 | [Zones that keep their students near take more streams than promise 5 allows](listed-zones-merge-apart.md) | open |
-| [A first packet of sound that is said to last long draws a false warning](long-first-sound-packet-warns.md) | open |
 | [A stall of half a second or more was followed by a window with too many frames](long-stall-overfills-a-window.md) | fixed, but for stalls of over a second |
 | [Lossy links to distant stream servers refuse starts of real video](lossy-links-refuse-starts.md) | open |
 | [A viewer whose stream has merged can be handed back to an earlier edge](merged-viewers-are-handed-back.md) | open |
@@ -78,11 +73,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [Play just after a paused seek can leave the first 10 s short of frames](play-just-after-paused-seek.md) | open |
 | [Two differences between the players, and what nobody had tried in a browser](players-differ.md) | no bug |
 | [After a proxy's restart, viewers wait for their handshakes](proxy-restart-waits-for-handshakes.md) | open |
-| [A place that was pushed out could return, and push out a later one](pushed-out-place-returns.md) | fixed, but for a limit: a restore or a lagging replica can still swap the two |
 | [A restore that asked about clocks left used links open](question-leaves-links-open.md) | fixed, and in no release |
 | [On full cores, a zone whose links are reset can stay unsaved](reset-zone-unsaved-on-full-cores.md) | open, and not traced |
 | [A restore reused the id of a lecture that no node had seen](restore-reuses-id-that-no-node-saw.md) | fixed, but for a limit: a lecture that is added and lost while its writer reaches no node and no node's disk |
-| [After an outage of the store, a paused tab's retry brought back a replaced place](retried-pause-revives-place.md) | fixed, but for a limit: a retry that comes after 16 later places were left |
 | [A rush is refused slots that merges have just freed](rush-refused-just-freed-slots.md) | open |
 | [A newcomer is refused for slots long after the faults](seed-1202537.md) | not reproduced |
 | [Viewers go back while three returned replicas wait for a fourth](seed-1402572.md) | fixed, in the checker |
@@ -91,12 +84,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [Twelve viewers had 7.6% too many frames](seed-719281.md) | partly fixed |
 | [A dead relay held up an edge for a second, and its victims went back](seed-91001687.md) | fixed for a relay that refuses the dial. One that is frozen or cut off still costs that second |
 | [A refused seek left a scrubbing viewer with no stream](seed-91002500.md) | open |
-| [A victim who reaches only a severed edge goes back](seed-91021157.md) | open |
-| [With no quorum, the last edge sends its victims to a failed one](seed-94015451.md) | open |
 | ["Continue from", or a paused seek and then Play, took 1 s on a clean 3 Mbit/s link](seek-then-play-starts-late.md) | fixed, if Play comes at once. [A later Play](still-delays-play.md) still waits |
-| [A zone cannot tell a cut from the other zones' death](severed-or-alone.md) | open |
 | [Edges that share a machine each shook hands on eight threads](shared-machine-greets-with-too-many-threads.md) | partly fixed |
-| [A node that kept stalling or crashing kept its load, and nothing named it](sick-nodes-keep-their-load.md) | partly fixed |
 | [An edge on slow cores refuses stored video that a faster one carries](slow-cores-refuse-stored-video.md) | open |
 | [Victims whose handshakes wait for full cores take too many streams](slow-handshakes-scatter-victims.md) | open |
 | [Ten small faults of the pages](small-faults-of-the-pages.md) | partly fixed. The dashboard still names its busiest lectures by number |
@@ -109,19 +98,40 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [A launch's token stayed in the browser's history](token-stays-in-history.md) | fixed, and later [for plain links](plain-link-stays-in-history.md) and tabs with no storage too |
 | [Two rate violations among 5,000 viewers of real video](two-unexplained-violations-of-real-video.md) | open, and not traced |
 | [Stored video costs more than in 0.6.0](video-costs-more.md) | open, and not traced |
-| [A waiting crowd on a slow link delays a failure's victims](waiting-crowd-delays-victims.md) | open |
 | [The web player's record does not show an edge's call to ask again](web-record-lacks-calls.md) | open |
-| [A replica that woke from a freeze brought back replaced places](woken-replica-revives-places.md) | fixed, but for a limit: two viewings that continue from different frames of a third, and save in the other order to a replica that lags |
 | [A young audience in zones passes the bound on streams](young-audience-in-zones-passes-bound.md) | open |
 | [Three zones sometimes refuse a start just before they are full](zones-refuse-just-before-full.md) | open, and not traced |
+| [With eight viewings of one lecture, a place is gone that the storm's checker expects](crowded-storm-drops-a-place.md) | fixed in 0.8.0, where [edges decide](../edges-decide.md). The rest of this page is as of 0.7.0 |
+| [Stopping all edges together in an upgrade sent viewers back](edges-stopped-together-send-viewers-back.md) | fixed, if the last edge has room for all viewers |
+| [The last seek of a held arrow key waits behind the lead-ins of the others](held-key-piles-lead-ins.md) | fixed for keys. Open for a script that seeks 30 times a second |
+| [An edge whose packets are held keeps its viewers, if they watch one lecture](held-packets-name-no-edge-of-one-lecture.md) | partly fixed |
+| [The first place's held-up pause beats a later pause](held-up-pause-beats-later-pause.md) | open |
+| [A key file that is cut at a line's end throws students out](key-file-cut-at-line-end.md) | open |
+| [Viewers who were let go kept the cores full](let-go-viewers-keep-cores-full.md) | partly fixed |
+| [Nodes that shared a CPU quota counted on all the cores](machine-budget-ignores-quota.md) | fixed, and not run under a real quota |
+| [A merge moved healthy viewers to a stream server that had fallen silent](merge-moves-viewers-to-frozen-server.md) | fixed from the moment at which the edge suspects the server, which is within 250 ms |
+| [An old disk brought back a student who was erased under a fast clock](old-disk-shows-student-erased-under-fast-clock.md) | fixed for what the backup holds. For later saves, `restore` names the student |
+| [After a loss of data under slow clocks, an earlier press of Play goes first](old-rank-beats-slow-clocks.md) | fixed in 0.8.0, where [edges decide](../edges-decide.md). A returned rank now counts only in a decided write, and not against a place that was saved since the loss. The rest of this page is as of 0.7.0 |
+| [A lagging replica, or an edge that had just started with a wrong clock, can put the earlier place first](one-write-can-misorder-places.md) | fixed in 0.8.0, where [edges decide](../edges-decide.md). The rest of this page is as of 0.7.0 |
+| [A place that was pushed out could return, and push out a later one](pushed-out-place-returns.md) | fixed in 0.8.0, where [edges decide](../edges-decide.md). The rest of this page is as of 0.7.0 |
+| [Clocks that step back can misorder two places behind the first](race-177.md) | open |
+| [After an outage of the store, a paused tab's retry brought back a replaced place](retried-pause-revives-place.md) | fixed in 0.8.0, where [edges decide](../edges-decide.md). The rest of this page is as of 0.7.0 |
+| [Hung disks that end the quorum keep victims waiting](seed-3971.md) | open |
+| [Victims went back at a severed edge, though the store had its quorum](seed-91021157.md) | fixed while the player knows of a working edge that reaches the store |
+| [With no quorum, the last edge sends its victims to a failed one](seed-94015451.md) | fixed where the failed edge had already failed that viewer |
+| [A zone cannot tell a cut from the other zones' death](severed-or-alone.md) | partly fixed |
+| [A node that kept stalling or crashing kept its load, and nothing named it](sick-nodes-keep-their-load.md) | partly fixed |
+| [When a link slowed sharply, the player stayed at 720p](slowed-link-keeps-large-picture.md) | partly fixed |
+| [A place that 0.7.0 had forgotten can come back after the upgrade](upgrade-sets-no-floor.md) | open |
+| [A waiting crowd on a slow link delays a failure's victims](waiting-crowd-delays-victims.md) | no longer shows, and no cure is known |
+| [With no quorum, an old excuse can let a victim go on unsaved](web-seed-1260.md) | open |
+| [A replica that woke from a freeze brought back replaced places](woken-replica-revives-places.md) | fixed in 0.8.0, where [edges decide](../edges-decide.md). The rest of this page is as of 0.7.0 |
 
 ## Limits of the design
 
 | Bug | State |
 |---|---|
 | [Two old disks of five answer without an acknowledged save](K1-two-old-disks-lose-a-save.md) | a limit |
-| [Viewers went back in zone faults on full processors](K11-zone-fault-on-full-cores-sends-back.md) | a limit |
-| [With no quorum, players of 0.5.0 and earlier go back although nothing has failed](K12-old-players-go-back.md) | a limit of players up to 0.5.0 |
 | [A killed edge loses its notes on viewings](K21-killed-edge-loses-figures.md) | a limit |
 | [A browser that restores its tabs stays signed in](K27-restored-tabs-stay-signed-in.md) | a limit |
 | [An erasure does not reach earlier backups, `set-aside` files or dead disks](K29-erasure-misses-copies.md) | a limit |
@@ -130,11 +140,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [An unused link waits at an edge that is cut off](K50-unused-link-waits-in-a-cut.md) | a limit. Otherwise open, by design |
 | [The upgrade from 0.4.0 stops saving](K68-upgrade-stops-saving.md) | a limit |
 | [A player that sped up from its buffer without a yes stood still for good](old-player-speed-stalls.md) | a limit of the player of 0.3.1. Otherwise fixed in today's players. Open for those of 3915fcf |
-| [After a loss of data under slow clocks, an earlier press of Play goes first](old-rank-beats-slow-clocks.md) | a limit. Release 0.6.0 kept the order |
-| [A lagging replica, or an edge that had just started with a wrong clock, can put the earlier place first](one-write-can-misorder-places.md) | a limit of saving in one write, for the replica. Fixed for the edge's clock. Release 0.6.0 kept the order, with up to four writes |
 | [A key of the operator's own that looks cut short stops an upgraded node](own-key-stops-upgrade.md) | a limit. Otherwise partly fixed |
 | [After an upgrade, old summaries stayed but `export` hid them](upgrade-keeps-expired-summaries.md) | a limit. Otherwise partly fixed |
 | [The upgrade from 0.5.0 voids links to copies](upgrade-voids-download-links.md) | a limit of links from 0.5.0, which last six hours. Otherwise fixed, except for a resumed download that proves nothing |
+| [Viewers went back in zone faults on full processors](K11-zone-fault-on-full-cores-sends-back.md) | a limit |
+| [With no quorum, players of 0.5.0 and earlier go back although nothing has failed](K12-old-players-go-back.md) | a limit of players up to 0.5.0 |
 
 ## Mended
 
@@ -452,7 +462,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Two readings of the figures showed one student's viewing](K30-two-readings-show-one-student.md)
 - [One pass takes a stream from the reserve on each edge](K31-one-pass-takes-reserve-on-each-edge.md)
 - [A conversion could fill the disk under an upload, and had no bound in all](K32-conversion-fills-disk.md)
-- [etcd is open by default](K34-etcd-is-open.md)
 - [Students with no issuer share places with a first issuer that 0.3.1 chose](K35-no-issuer-shares-first-issuers-places.md)
 - [A connection outlived its token for ever](K36-connections-outlive-tokens.md)
 - [A restarted edge saved into a store that retired machines had founded](K4-edge-takes-retired-machines-store.md)
@@ -997,3 +1006,120 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Sixteen zero bytes shut every signed-in student out of an edge](zeroed-record-shuts-out-sign-ins.md)
 - [Zeros in an AVI file that was written to a pipe lose that part unnoticed](zeros-in-piped-avi-silent.md)
 - [Zeros from an unfinished copy lost part of a recording with no warning](zeros-lose-recording-silently.md)
+- [etcd is open by default](K34-etcd-is-open.md)
+- [A backup beside an outdated ledger lost a student who had come back](backup-beside-ledger-copy-drops-returner.md)
+- [A piece of over 16 MiB was stored in a bucket, and could not be read back](bucket-cannot-give-large-pieces.md)
+- [On a network that refuses WebSockets, what played from the buffer was never saved](buffer-on-blocked-network-is-not-saved.md)
+- [`--check` passed a config that the node's user could not read](check-passes-unreadable-config.md)
+- [`--check` passed configs with which the node did not start](check-passes-what-does-not-start.md)
+- [Of 30 students who opened a course's page together, 24 were refused their progress](class-is-refused-its-progress.md)
+- [A lecture that was hidden while no director ran played after a restore](closing-without-director-is-forgotten.md)
+- [A teacher who mended a caption file was told that the service was down](corrected-caption-file-says-unreachable.md)
+- [One damaged answer from the bucket became the lecture](damaged-read-becomes-the-lecture.md)
+- [A drain gave each paused viewer a stream, and so filled every slot](drain-gives-paused-viewers-streams.md)
+- [With no studio listed, `erase` succeeded and left the summaries](erase-with-no-studio-listed-keeps-summaries.md)
+- [After several erasures in a second, a new press of Play saved nothing](erasures-add-up-their-margins.md)
+- [A new library looked unmounted after a conversion that failed](failed-first-list-looks-unmounted.md)
+- [Text is lost if its save fails after the lecture was left](failed-save-loses-typed-text.md)
+- [A store that was founded under a fast clock took today's places for expired](fast-clock-at-founding-expires-places.md)
+- [A store that was founded under a fast clock refused every new link](fast-clock-at-founding-refuses-links.md)
+- [Six caption formats lost or misplaced cues in silence](ffmpeg-loses-and-misplaces-cues.md)
+- [After a restore, a hidden lecture played if an outdated node started first](first-node-up-reopens-hidden-lecture.md)
+- [A full disk tore `LEDGER.viewings` for good](full-disk-tears-viewings-file.md)
+- [A look at a search result became the student's progress](glance-becomes-progress.md)
+- [Glances made before a restore cost the student's real place](glances-make-restore-drop-real-place.md)
+- [After 128 skips, unbroken play counted for nothing](half-an-hour-of-play-is-dropped.md)
+- [An upload whose publishing failed could not be cancelled, and later played](half-published-upload-cannot-be-cancelled.md)
+- [A held key carried one lecture's time into the next](held-key-seeks-in-next-lecture.md)
+- [A stream server whose packets were held for over half a second was never named](held-packets-name-no-stream-server.md)
+- [A stream that had been handed over slowed too soon, and one covered delay broke the rate](held-stream-forgets-its-lead.md)
+- [On HLS, a click on the bar stored an erased student's place again](hls-drag-saves-after-erasure.md)
+- [HLS never began once the page's own edge had died](hls-fails-with-home-edge.md)
+- [On HLS, a short look elsewhere erased the student's place](hls-look-elsewhere-erases-place.md)
+- [On HLS, playing the old recording made the new one Watched](hls-old-recording-counts-as-watched.md)
+- [On HLS, refused saves never asked for a new token](hls-refused-saves-get-no-new-token.md)
+- [HLS stood in silence for 20 to 37 s after its edge failed](hls-stands-after-its-edge-fails.md)
+- [An open HLS page started at a place that the student had left](hls-starts-at-outdated-place.md)
+- [A studio whose own disk hung kept its upload for ever](hung-disk-keeps-claim.md)
+- [One hung disk deleted an acknowledged place from every replica](hung-disk-shuffles-and-loses-places.md)
+- [After a restore, a token for a lost lecture opened another course's](id-that-no-disk-heard-is-reused.md)
+- [Ctrl-C in the first `convoy up` left a folder that did not start again](interrupted-first-up-never-starts.md)
+- [Two mistakes of the simulations' judges](judges-of-rest-and-presumed-play.md)
+- [A bucket's lag of a few seconds failed a confirmed upload](lagging-part-fails-upload.md)
+- [A part with a wrong ETag was confirmed](lagging-read-confirms-damaged-part.md)
+- [Taking a lecture out of a course was confirmed and not done](lagging-read-confirms-unlink.md)
+- [A replica that lagged deleted, revived and misordered places](lagging-replica-judges-places.md)
+- [A sick edge with 9,000 viewers still had 3,900 after 20 s](large-sick-edge-drains-late.md)
+- [An edge that was let run a quarter of the time never closed its door](late-edge-admits-everyone.md)
+- [A pause that was saved late jumped the order](late-pause-is-dated-by-its-arrival.md)
+- [Two late saves from before the cap brought a left place back](late-save-after-cap-pushes-out-place.md)
+- [A late save took a later place at the same frame for its source](late-save-replaces-later-place-at-same-frame.md)
+- [Frames that were over 300 ms late were not counted as late](latest-frames-are-not-counted.md)
+- [The latest ledger was called outdated for good](latest-ledger-is-called-outdated.md)
+- [After a restore of the library, an edge brought an erased student's summary back](library-restore-forgets-erasure-for-open-tab.md)
+- [A list added a twin of a lecture whose course had its own release](list-adds-twin-of-rescheduled-lecture.md)
+- [A restore lost an upload that was confirmed before the backup began](live-backup-loses-converted-upload.md)
+- [A long first message shortened the starting cushion](long-first-message-shortens-cushion.md)
+- [A first packet of sound that is said to last long draws a false warning](long-first-sound-packet-warns.md)
+- [`lectures measure` deleted what `lectures extras` had just made](measure-deletes-extras.md)
+- [A missing note in etcd vouched for an outdated ledger](missing-note-vouches-for-ledger.md)
+- [`accept-loss` on a healthy store voided every link](needless-accept-loss-voids-links.md)
+- [Behind nginx, downloads got 502 while six of nine edges were well](nginx-download-gives-up-beside-good-edges.md)
+- [A token with `"link": null` was refused](null-link-claim-is-malformed.md)
+- [After a loss of data, an old disk's place went before a later save from HLS](old-disk-beats-later-hls-save.md)
+- [Places of 0.6.0 gave and took Watched wrongly](old-places-give-and-take-watched.md)
+- [One save from an old tab wiped Watched of the new recording](old-recording-wipes-watched.md)
+- [Course pages that were left open used up an edge's allowance for progress](open-course-pages-starve-progress.md)
+- [`lectures original` left a short file, or wrote a replaced recording without a word](original-is-short-or-outdated.md)
+- [A search for `O'Brien` missed `O´Brien`](other-apostrophes-are-not-found.md)
+- [A class that resumed after a break cost other viewers the rate](paused-class-is-not-booked.md)
+- [One forgotten tab kept a drain from ending](paused-tab-blocks-drain.md)
+- [A link's moment that had played came back in place of the student's place](played-link-moment-returns.md)
+- [A page of 0.6.0 that played through the upgrade did not get Watched](playing-through-upgrade-denies-watched.md)
+- [`raise-format --ignore-silent` was final though it left no quorum](raise-format-leaves-no-quorum.md)
+- [One failed read on a studio's disk dropped sound from a lecture](read-error-damages-lecture.md)
+- [A student who waited at a hidden lecture was never offered Play](release-now-reaches-no-waiting-student.md)
+- [A dead replica whose address had a new node could not be forgotten](renamed-replica-cannot-be-forgotten.md)
+- [`replace` put most of a shard in one zone, if a replica there was down](replace-beside-down-replica-fills-zone.md)
+- [A restore published an upload that its teacher had cancelled](restore-publishes-cancelled-upload.md)
+- [A restore took Watched, and a first save, from a student who had come back after an erasure](restore-takes-watched.md)
+- [A restore undid a later cut-off for links](restore-undoes-link-cut-off.md)
+- [With no director, `lectures restored` stopped at the first closed lecture](restored-without-director-stops-halfway.md)
+- [A replica that had been down brought back places that were left](returning-replica-revives-left-places.md)
+- [Setting `lecture` to the value that it had stopped the lecture](same-lecture-attribute-stops-play.md)
+- [SAMI captions showed HTML tags as words, and lost their speaker](sami-shows-its-tags.md)
+- [A screen recording is converted in pieces, and then again whole](screen-recording-is-converted-twice.md)
+- [An edge called itself sound after a freeze, and its victim went on unsaved](seed-9705121.md)
+- [After a return from HLS in a pause, a seek was not saved](seek-after-return-from-hls-is-not-saved.md)
+- [Setting the courses gave a lecture to another course](setting-courses-changes-owner.md)
+- [Four short stalls of one stream server refused every newcomer](sick-stream-server-shuts-newcomers-out.md)
+- [An interlaced recording whose size changes at a seam is refused](size-change-at-seam-refuses-recording.md)
+- [When slots ran out, most refusals named the processor](slot-shortage-blamed-on-processor.md)
+- [A place that was saved under slow clocks expired at the next look](slow-clocks-expire-fresh-place.md)
+- [Small faults of the students' pages](small-faults-of-the-students-pages.md)
+- [After the upgrade, a link that 0.6.0 had spent was a valid token](spent-link-is-a-token-after-upgrade.md)
+- [A played `?t=` cancelled the same moment in a link to another lecture](spent-link-moment-spoils-next-link.md)
+- [Setting `start` with the lecture that was playing did nothing](start-with-same-lecture-does-nothing.md)
+- [Status said that all was well while replicas were gone, or an edge saved nothing](status-says-all-is-well.md)
+- [A slide that stands for a minute exhausts memory](still-slide-exhausts-memory.md)
+- [Smaller faults of studios and of the bucket's client](studios-smaller-faults.md)
+- [The teacher's page refuses sound work, or names the wrong trouble](teachers-page-refuses-or-misleads.md)
+- [Two tests of the library raced with a studio's sweep](tests-race-with-the-sweep.md)
+- [A cut within a still slide puts the picture ahead of its sound](trim-in-still-slide-shifts-picture.md)
+- [After a trim, what played from the buffer was never saved](trim-loses-play-from-buffer.md)
+- [A trim makes dips at both ends of the plot](trim-makes-dips-in-the-plot.md)
+- [After a trim, the director dropped an edge's link again and again](trim-throws-edges-off-director.md)
+- [A place that a trim had cut off hid the student's later place](trimmed-off-place-hides-progress.md)
+- [Two backups with `--keep 1` deleted each other](two-backups-delete-each-other.md)
+- [Two runs of `lectures restored` left lectures that could not be released](two-restoreds-leave-lectures-behind.md)
+- [Two stalls shrank the picture on a link that was 25 times fast enough](two-stalls-shrink-the-picture.md)
+- [Of two devices that started in one outage, the earlier press could go first](two-starts-in-one-outage.md)
+- [A time typed as `45.30` was taken for 45 seconds](typed-minutes-become-seconds.md)
+- [A place that the student had jumped over was hidden as watched past](unplayed-place-is-hidden.md)
+- [After the upgrade, other users could read an edge's files](upgrade-leaves-data-readable.md)
+- [The changelog's upgrade did not work as written](upgrade-steps-do-not-work.md)
+- [A used link opened in a new store](used-link-opens-in-new-store.md)
+- [In a bucket with versions, an erased student's viewings stayed readable](versioned-bucket-keeps-erased-student.md)
+- [A course's page that stayed in view never learnt of other devices](visible-page-misses-other-devices.md)
+- [Students who are still watching stay in the plot as leavers](watchers-count-as-leavers.md)
+- [A lecture with wrong colours or wrong edits is published with only a warning](wrong-picture-with-only-a-warning.md)

@@ -1,6 +1,6 @@
 # A waiting crowd on a slow link delays a failure's victims
 
-**State:** open
+**State:** no longer shows, and no cure is known
 
 **Cost:** none
 
@@ -14,4 +14,6 @@ The survivor takes those bytes for another program's. In the traced run its room
 But refused students were then told to wait for half a minute or more, and there were 61 to 97 violations, against 1 to 40 before. Those that we read were of the rate, as the runs ended. That was not traced, so the change was not kept.
 It is the best lead: `Connections::refuse` would take the longer of `kBetweenRetries` and the link's time for 30 kB.
 
-**Test.** `KnownBug.AWaitingCrowdOnASlowLinkDelaysVictims`, which also checks that as many play again 20 s later.
+**Test.** It also checks that as many play again 20 s later.
+
+Since the changes to refusals and to saving in 0.8.0, none of 30 seeds shows it, where one in four did. We did not trace which change ended it. The test is now `AWaitingCrowd.OnASlowLinkDelaysNoVictim`, and holds its first four seeds to the promised 3 s.
