@@ -116,6 +116,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Places that came back](renewals-and-turns.md) | A mark goes by a date that no lagging replica raises, and a place that is pushed out stays the first to give way. **Replaced** by [edges that decide](edges-decide.md) |
 | [A cheaper store](a-cheaper-store.md) | Larger memtables, as compactions were a quarter of a replica's time |
 | [Checking rows](rows-checked.md) | Two models and 100,000 races, and what they found |
+| [Changed tests of the operator's tools](changed-tests-tools.md) | A second reading, and what was made strict again |
 | [Judging places by what clients see](strict-judges.md) | One judge for races and storms, which no fault excuses, and a model of the new rule |
 | [The operator begins](the-operator-begins.md) | No empty disk or folder founds a store or a library by itself |
 

@@ -134,3 +134,9 @@ After [the player's cure](bugs/two-stalls-shrink-the-picture.md), the files that
 | "a click on a lecture outlasts a refresh" | The click was lost. By reading, a trouble appeared above the table during the 2.5 s press, and moved the button from under the pointer | The test pins the table to the window. Rows that a refresh replaces or reorders would still lose the click |
 
 A second reader (a model) found the pinned table sound: the press, its length and the assertion are unchanged. The test no longer covers a page that shifts under the pointer, which can still lose a real click.
+
+## A class that a drain parted
+
+`Proxy.ViewersShareStreamsAndNoticeNoDrain/haproxy` once waited in vain for its class to meet on one edge, with four real clusters on four cores. An independent reader (a model) traced it from the edges' counters.
+On crowded cores some viewers miss a drain's first offer, for a reason that was not found. The second offer names the third edge, and a stream that was moved once is never moved again. Viewers who ask for nothing then stay apart.
+On shared cores the class was still parted after 50 s in 2 of 18 runs, and in 5 of 18 with the nodes of 0.7.0, under different loads. It is not mended, so a crowded machine can still fail this test.
