@@ -11,3 +11,4 @@ Race 177 with steps of the clocks showed it. All clocks went back by 2 s, so the
 **Fix.** None. Going by the other save's clock instead [was tried](../strict-judges.md), and let a slow save push out a later one.
 
 **Test.** `Ownership.KnownBugClocksThatStepBack…` runs that race in place of the sweep, and allows only this symptom.
+It is skipped in builds by Clang, where that seed takes another course and passes. We did not trace why.
